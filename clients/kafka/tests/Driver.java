@@ -8,17 +8,21 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Properties;
+import java.util.Set;
 import java.util.StringJoiner;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Future;
 import java.util.stream.Collectors;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.ListGroupsOptions;
 import org.apache.kafka.clients.admin.OffsetSpec;
+import org.apache.kafka.clients.admin.RemoveMembersFromConsumerGroupOptions;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
 import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.config.ConfigResource;
 import org.apache.kafka.common.serialization.StringDeserializer;
 import org.apache.kafka.common.serialization.StringSerializer;
 
@@ -28,7 +32,7 @@ import org.apache.kafka.common.serialization.StringSerializer;
  * <p>usage: Driver produce|consume|administer TOPIC NAME=VALUE...
  *
  * <p>The producer and the consumer have the interface of driver.py. The administrator answers each
- * `COMMAND GROUP` line of stdin with one line, and fails at the first error.
+ * `COMMAND GROUP` or `get_setting NAME` line of stdin with one line, and fails at the first error.
  */
 public class Driver {
   public static void main(String[] arguments) throws Exception {
@@ -84,7 +88,10 @@ public class Driver {
     try (var admin = Admin.create(config)) {
       for (String line; (line = lines.readLine()) != null; ) {
         var fields = line.split(" ");
-        System.out.println(runCommand(admin, topic, fields[0], fields[1]));
+        System.out.println(
+            fields[0].equals("get_setting")
+                ? getSetting(admin, topic, fields[1])
+                : runCommand(admin, topic, fields[0], fields[1]));
       }
     }
   }
@@ -99,8 +106,30 @@ public class Driver {
           admin.describeConsumerGroups(List.of(group)).all().get().get(group).members().size();
       case "measure_lag" -> measureLag(admin, topic, group);
       case "delete" -> admin.deleteConsumerGroups(List.of(group)).all().thenApply(none -> true).get();
+      case "count_offsets" ->
+          admin.listConsumerGroupOffsets(group).partitionsToOffsetAndMetadata().get().size();
+      case "delete_offset" -> deleteOffset(admin, new TopicPartition(topic, 0), group);
+      case "remove_members" -> {
+        var options = new RemoveMembersFromConsumerGroupOptions();
+        yield admin.removeMembersFromConsumerGroup(group, options).all().thenApply(none -> true).get();
+      }
       default -> throw new IllegalArgumentException("unknown command " + command);
     };
+  }
+
+  static String getSetting(Admin admin, String topic, String name) throws Exception {
+    var resource = new ConfigResource(ConfigResource.Type.TOPIC, topic);
+    return admin.describeConfigs(List.of(resource)).all().get().get(resource).get(name).value();
+  }
+
+  /** Returns "deleted", or the class of the error. */
+  static String deleteOffset(Admin admin, TopicPartition partition, String group) throws Exception {
+    try {
+      admin.deleteConsumerGroupOffsets(group, Set.of(partition)).all().get();
+      return "deleted";
+    } catch (ExecutionException error) {
+      return error.getCause().getClass().getSimpleName();
+    }
   }
 
   /** Returns the sum of the distances from the group's committed offsets to the partitions' ends. */

@@ -42,6 +42,7 @@ def run_confluent_kafka() -> None:
         "sasl.username": "any",
         **select_settings(address="bootstrap.servers", token="sasl.password"),
         **select_settings(ca_file="ssl.ca.location", group="group.id"),
+        **select_settings(instance="group.instance.id"),
         **select_settings(codec="compression.type", is_idempotent="enable.idempotence"),
     }
     if mode == "produce":

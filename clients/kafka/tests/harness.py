@@ -41,6 +41,7 @@ def build_settings(options: dict, **library_templates: str) -> list[str]:
         "codec": "compression.type={}",
         "is_idempotent": "enable.idempotence={}",
         "group": "group.id={}",
+        "instance": "group.instance.id={}",
     }
     protocol = "SASL_SSL" if "ca_file" in options else "SASL_PLAINTEXT"
     settings = ["sasl.mechanism=PLAIN", f"security.protocol={protocol}"]

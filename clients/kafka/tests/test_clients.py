@@ -132,3 +132,41 @@ def test_a_producer_without_idempotence_needs_the_right(cluster: Cluster, librar
     token = cluster.run_command("token", "create", app, *scope).strip()
     assert cluster.produce_lines(library, app, lines, is_idempotent=False, token=token) == 0
     assert cluster.count_inputs(app) == 100
+
+
+@pytest.mark.parametrize("library", ["java", "confluent-kafka"])
+def test_a_static_member_restarts_without_a_rebalance(cluster: Cluster, library: str) -> None:
+    app, admin = cluster.deploy_echo(), AdminClient(build_config(cluster))
+
+    def list_members() -> list[tuple[str, str]]:
+        members = admin.describe_consumer_groups([app])[app].result().members
+        return [(member.group_instance_id, member.member_id) for member in members]
+
+    first = cluster.start_consumer(library, app, instance="billing-0")
+    assert cluster.produce_lines("kcat", app, build_lines(range(100))) == 0
+    wait_until(lambda: first.count_distinct_records() == 100)
+    first.stop_consumer()
+    [(instance_id, first_id)] = list_members()
+    second = cluster.start_consumer(library, app, instance=instance_id)
+    assert cluster.produce_lines("kcat", app, build_lines(range(100, 130))) == 0
+    wait_until(lambda: len(second.read_records()) == 30)
+    [(instance_id, second_id)] = list_members()
+    assert (instance_id, second_id == first_id) == ("billing-0", False)
+    third = cluster.start_consumer(library, app, instance=instance_id)
+    assert second.wait_for_exit() != 0, "the third consumer fences the second"
+    third.stop_consumer()
+    assert cluster.start_administrator(app).request_line(f"remove_members {app}") == "true"
+    assert list_members() == []
+
+
+def test_the_java_administrator_reads_settings_and_deletes_offsets(cluster: Cluster) -> None:
+    app = cluster.deploy_echo()
+    admin, consumer = cluster.start_administrator(app), cluster.start_consumer("java", app)
+    assert admin.request_line("get_setting retention.ms") == str(400 * 24 * 60 * 60 * 1000)
+    assert cluster.produce_lines("kcat", app, build_lines(range(100))) == 0
+    wait_until(lambda: admin.request_line(f"measure_lag {app}") == "0" and consumer.read_records())
+    assert admin.request_line(f"delete_offset {app}") == "GroupSubscribedToTopicException"
+    consumer.stop_consumer()
+    assert admin.request_line(f"count_offsets {app}") == "6"
+    assert admin.request_line(f"delete_offset {app}") == "deleted"
+    assert admin.request_line(f"count_offsets {app}") == "5"

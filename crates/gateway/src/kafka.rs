@@ -5,7 +5,7 @@ use std::{
     sync::{Arc, Weak},
 };
 
-use futures_util::FutureExt;
+use futures_util::{FutureExt, future::select};
 use tailfold_fair_limit::{FairLimit, Requester};
 use tailfold_kafka::{BrokerConfig, KafkaServer};
 use tokio::io::{AsyncRead, AsyncWrite};
@@ -20,6 +20,7 @@ pub(crate) struct KafkaService {
 impl KafkaService {
     pub(crate) fn new(gateway: Arc<Gateway>, cluster_id: &str) -> Arc<Self> {
         let (requests, map) = (gateway.limits.requests.clone(), gateway.client.get_cluster_map());
+        let (heartbeat_client, shutdown) = (gateway.query_client.clone(), gateway.shutdown.clone());
         let server = KafkaServer::new(BrokerConfig {
             node: gateway.node,
             cluster_id: map.origin_cluster_id.as_deref().unwrap_or(cluster_id).to_owned(),
@@ -31,6 +32,8 @@ impl KafkaService {
             }),
             random: rand::make_rng(),
         });
+        let heartbeats = Box::pin(server.send_heartbeats(heartbeat_client));
+        tokio::spawn(select(Box::pin(shutdown.wait_until_set()), heartbeats).map(drop));
         Arc::new(Self { server, requests })
     }
 

@@ -57,6 +57,12 @@ impl Caller {
             .map_err(|error| Refusal::new(ResponseError::UnknownTopicOrPartition, error))
     }
 
+    /// Like [`Self::resolve_output`], and makes the consumer of an isolated gateway request metadata.
+    pub fn resolve_leader(&self, topic: &str, partition: i32) -> Result<(AppId, GroupId), Refusal> {
+        self.broker.presence.refuse_if_isolated(ResponseError::NotLeaderOrFollower)?;
+        self.resolve_output(topic, partition)
+    }
+
     pub fn can_read_outputs(&self, app: AppId) -> bool {
         can_read_outputs(&self.grant, &self.get_map(), app)
     }

@@ -17,7 +17,7 @@ use tailfold_protocol::{
     shard::{ShardRequest, ShardResponse},
 };
 
-use crate::{limits::KafkaLimits, produce::FailedBatches};
+use crate::{limits::KafkaLimits, presence::Presence, produce::FailedBatches};
 
 /// Below the clients' default request timeout of 30 s, so that they receive the cause.
 const SHARD_TIMEOUT: Duration = Duration::from_secs(20);
@@ -45,6 +45,7 @@ pub(crate) struct Broker {
     pub limits: KafkaLimits,
     pub refresh_map: MapSource,
     pub failed_batches: FailedBatches,
+    pub presence: Presence,
     random: Mutex<StdRng>,
 }
 
@@ -53,8 +54,8 @@ impl Broker {
         let BrokerConfig { node, cluster_id, client, limits, refresh_map, random } = config;
         let client = client.with_timeout(SHARD_TIMEOUT);
         let random = random.into();
-        let failed_batches = FailedBatches::default();
-        Self { node, cluster_id, client, limits, refresh_map, failed_batches, random }
+        let (failed_batches, presence) = Default::default();
+        Self { node, cluster_id, client, limits, refresh_map, failed_batches, presence, random }
     }
 
     pub fn draw_random<T>(&self) -> T
@@ -62,6 +63,13 @@ impl Broker {
         StandardUniform: Distribution<T>,
     {
         self.random.lock().random()
+    }
+
+    /// Returns the gateway that clients should use instead of this one, if this one is isolated.
+    pub fn select_substitute(&self) -> Option<NodeId> {
+        let view = self.presence.get_view();
+        let substitutes = view.is_isolated().then(|| view.list_substitutes())?;
+        Some(substitutes[self.draw_random::<u32>() as usize % substitutes.len()])
     }
 
     /// Sends `command` at once, after the earlier ones for `shard`.

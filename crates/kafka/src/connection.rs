@@ -9,6 +9,7 @@ use std::{convert::Infallible, future::ready, sync::Arc, time::Duration};
 use bytes::Bytes;
 use futures_util::{FutureExt, future::BoxFuture};
 use kafka_protocol::messages::ApiKey;
+use tailfold_client::Client;
 use tailfold_fair_limit::{FairPermit, Requester, UNCHARGED_BYTES};
 use tokio::{
     io::{AsyncRead, AsyncWrite},
@@ -19,6 +20,7 @@ use tokio::{
 use crate::{
     access::Caller,
     broker::{Broker, BrokerConfig},
+    configs::describe_configs,
     error::ConnectionError,
     fetch::{Fetcher, list_offsets},
     frames::{MAX_FRAME_BYTES, MEMORY_TIMEOUT, Request, read_frame, write_frame},
@@ -47,7 +49,15 @@ impl KafkaServer {
         Self { broker: Arc::new(Broker::new(config)), coordinators: Coordinators::default() }
     }
 
-    /// Serves `stream` until it closes or `shutdown` resolves, then answers the started appends.
+    /// Tells the other gateways that this one serves, until the future is dropped. The connections
+    /// of `client` should carry no appends, behind which a heartbeat would wait.
+    pub fn send_heartbeats(&self, client: Client) -> impl Future<Output = ()> + use<> {
+        let broker = self.broker.clone();
+        async move { broker.presence.send_heartbeats(broker.node, &client).await }
+    }
+
+    /// Serves `stream` until it closes, `shutdown` resolves or an absent gateway returns, then
+    /// answers the started appends.
     /// `admit_token` receives the token's requester, and its result is kept until the connection closes.
     pub async fn serve_connection<
         Permit,
@@ -93,6 +103,8 @@ impl Session<'_> {
         let (mut reader, mut writer) = tokio::io::split(stream);
         let pending_bytes = &Semaphore::new(MAX_PENDING_BYTES);
         let (sender, mut responses) = mpsc::channel(MAX_PENDING_COUNT);
+        let broker = self.caller.broker.clone();
+        let (presence, peer_return) = (&broker.presence, broker.presence.wait_for_return());
         let read_requests = async move {
             loop {
                 let requests = &self.caller.broker.limits.requests;
@@ -104,12 +116,21 @@ impl Session<'_> {
                 metrics::counter!("tailfold_kafka_requests_total", "api" => api).increment(1);
                 let (response, size_bytes) = if request.envelope.api_key == ApiKey::Produce {
                     let held_bytes = MAX_PENDING_BYTES - pending_bytes.available_permits();
-                    self.start_produce(request, &mut charge, held_bytes).await?
+                    presence
+                        .start_unless_isolated(self.start_produce(request, &mut charge, held_bytes))
+                        .await?
                 } else {
                     // Only one large response exists at a time, also if the client reads none.
                     let idle_bytes = (MAX_PENDING_BYTES - UNCHARGED_BYTES) as u32;
                     drop(pending_bytes.acquire_many(idle_bytes).await);
-                    self.run_request(request, &mut charge).await?
+                    let api_key = request.envelope.api_key;
+                    let run = self.run_request(request, &mut charge);
+                    match api_key {
+                        // These have their own short timeouts.
+                        ApiKey::Metadata | ApiKey::Fetch => run.await?,
+                        ApiKey::InitProducerId => presence.start_unless_isolated(run).await?,
+                        _ => presence.complete_unless_isolated(run).await?,
+                    }
                 };
                 let permit =
                     pending_bytes.acquire_many(size_bytes.min(MAX_PENDING_BYTES) as u32).await;
@@ -120,12 +141,14 @@ impl Session<'_> {
             Ok(tokio::select! {
                 biased;
                 () = shutdown => Ok(()),
+                () = peer_return => Ok(()),
                 Err::<Infallible, ConnectionError>(error) = read_requests => Err(error),
             })
         };
         let write_responses = async {
             while let Some((response, _charge, _permit)) = responses.recv().await {
-                write_frame(&mut writer, &response.await?).await?;
+                let frame = presence.complete_unless_isolated(response).await?;
+                write_frame(&mut writer, &frame).await?;
             }
             Ok::<_, ConnectionError>(())
         };
@@ -191,7 +214,7 @@ impl Session<'_> {
             }
             ApiKey::SyncGroup => respond!(GroupApi::sync_group, groups),
             ApiKey::Heartbeat => respond!(GroupApi::record_heartbeat, groups),
-            ApiKey::LeaveGroup => respond!(GroupApi::leave_group, groups),
+            ApiKey::LeaveGroup => respond!(GroupApi::leave_group, groups, envelope.version),
             ApiKey::OffsetCommit => {
                 envelope.encode_response(&groups.commit_offsets(decode_commit(request)?).await)
             }
@@ -199,6 +222,10 @@ impl Session<'_> {
             ApiKey::ListGroups => envelope.encode_response(&groups.list_groups().await),
             ApiKey::DescribeGroups => respond!(GroupApi::describe_groups, groups),
             ApiKey::DeleteGroups => respond!(GroupApi::delete_groups, groups),
+            ApiKey::OffsetDelete => respond!(GroupApi::delete_offsets, groups),
+            ApiKey::DescribeConfigs => {
+                envelope.encode_response(&describe_configs(caller, request.decode_body()?))
+            }
             _ => Err(envelope.build_unsupported_error()),
         }
     }

@@ -59,6 +59,8 @@ pub(crate) enum ConnectionError {
     Malformed(#[from] anyhow::Error),
     #[error("{api_key:?} version {version} is not supported at this point of a connection")]
     Unsupported { api_key: ApiKey, version: i16 },
+    #[error("the gateway is isolated, so the client must move to another one")]
+    Isolated,
     #[error(transparent)]
     Cluster(#[from] Error),
     #[error(transparent)]

@@ -27,25 +27,27 @@ const TRANSFER_TIMEOUT: Duration = Duration::from_secs(600);
 pub(crate) const MEMORY_TIMEOUT: Duration = Duration::from_secs(10);
 
 /// librdkafka compresses only if `Produce` is advertised from version 0. Its oldest decodable version is 3.
-const SUPPORTED_VERSIONS: [(ApiKey, i16, i16); 18] = [
+const SUPPORTED_VERSIONS: [(ApiKey, i16, i16); 20] = [
     (ApiKey::Produce, 0, 8),
     (ApiKey::Fetch, 4, 11),
-    (ApiKey::ListOffsets, 1, 3),
-    (ApiKey::Metadata, 0, 6),
-    (ApiKey::OffsetCommit, 1, 6),
+    (ApiKey::ListOffsets, 1, 5),
+    (ApiKey::Metadata, 0, 8),
+    (ApiKey::OffsetCommit, 1, 7),
     (ApiKey::OffsetFetch, 1, 5),
     (ApiKey::FindCoordinator, 0, 2),
-    (ApiKey::JoinGroup, 0, 4),
-    (ApiKey::Heartbeat, 0, 2),
-    (ApiKey::LeaveGroup, 0, 2),
-    (ApiKey::SyncGroup, 0, 2),
-    (ApiKey::DescribeGroups, 0, 2),
+    (ApiKey::JoinGroup, 0, 5),
+    (ApiKey::Heartbeat, 0, 3),
+    (ApiKey::LeaveGroup, 0, 3),
+    (ApiKey::SyncGroup, 0, 3),
+    (ApiKey::DescribeGroups, 0, 4),
     (ApiKey::ListGroups, 0, 2),
     (ApiKey::SaslHandshake, 0, 1),
     (ApiKey::ApiVersions, 0, 4),
     (ApiKey::InitProducerId, 0, 1),
     (ApiKey::SaslAuthenticate, 0, 1),
     (ApiKey::DeleteGroups, 0, 1),
+    (ApiKey::DescribeConfigs, 1, 3),
+    (ApiKey::OffsetDelete, 0, 0),
 ];
 
 /// Returns the next frame without its length, and `permit` with the charge for its memory.
@@ -161,5 +163,36 @@ impl Envelope {
         }
         let response = response.with_error_code(ResponseError::UnsupportedVersion.code());
         Self { version: 0, ..self }.encode_response(&response)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::{ApiKey::*, Envelope};
+
+    /// Sarama 1.45 sends the versions of Kafka 2.1 without negotiation.
+    #[test]
+    fn supports_the_versions_of_kafka_2_1() {
+        let versions = [
+            (Produce, 7),
+            (Fetch, 10),
+            (ListOffsets, 4),
+            (Metadata, 7),
+            (OffsetCommit, 6),
+            (OffsetFetch, 5),
+            (FindCoordinator, 2),
+            (JoinGroup, 3),
+            (Heartbeat, 2),
+            (LeaveGroup, 2),
+            (SyncGroup, 2),
+            (DescribeGroups, 2),
+            (ListGroups, 2),
+            (InitProducerId, 1),
+            (DescribeConfigs, 2),
+            (DeleteGroups, 1),
+        ];
+        for (api_key, version) in versions {
+            assert!(Envelope { api_key, version, correlation_id: 0 }.is_supported(), "{api_key:?}");
+        }
     }
 }

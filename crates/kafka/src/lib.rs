@@ -9,6 +9,7 @@
 
 mod access;
 mod broker;
+mod configs;
 mod connection;
 mod error;
 mod fetch;
@@ -16,6 +17,7 @@ mod frames;
 mod groups;
 mod limits;
 mod metadata;
+mod presence;
 mod produce;
 pub mod records;
 mod sasl;

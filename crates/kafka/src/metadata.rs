@@ -13,7 +13,7 @@ use kafka_protocol::{
 };
 use tailfold_protocol::{NodeId, Role};
 
-use crate::{OUTPUT_TOPIC_SUFFIX, access::Caller};
+use crate::{OUTPUT_TOPIC_SUFFIX, access::Caller, error::Refusal};
 
 /// Returns `None` if the gateway is not in the cluster map.
 pub(crate) fn describe_gateway(caller: &Caller, node: NodeId) -> Option<MetadataResponseBroker> {
@@ -39,16 +39,26 @@ pub(crate) async fn describe_cluster(
         Some(topics) => topics.into_iter().filter_map(|topic| topic.name).collect(),
         None => list_topics(caller),
     };
-    let mut refusals = names.iter().filter_map(|name| caller.count_partitions(name).err());
-    if refusals.any(|refusal| refusal.code == ResponseError::UnknownTopicOrPartition) {
+    let has_unknown_topic = || {
+        let mut refusals = names.iter().filter_map(|name| caller.count_partitions(name).err());
+        refusals.any(|refusal| refusal.code == ResponseError::UnknownTopicOrPartition)
+    };
+    if has_unknown_topic() {
         // On a failure the topic stays unknown, which clients retry.
         let _ = (caller.broker.refresh_map)().await;
     }
-    // The gateway that answers is reachable, so it names itself the leader of every partition.
-    let leader = BrokerId(caller.broker.node.index as i32);
-    let map = caller.get_map();
-    let brokers =
-        map.list_nodes(Role::Gateway).filter_map(|(node, _)| describe_gateway(caller, node));
+    let (broker, map) = (&caller.broker, caller.get_map());
+    let substitute = broker.select_substitute();
+    let leader = BrokerId(substitute.unwrap_or(broker.node).index as i32);
+    // An isolated gateway cannot know which gateways will serve, so it lists all of them. It omits
+    // itself if the client must ask another one whether a topic exists.
+    let is_listed = |node| match substitute {
+        Some(_) => node != broker.node || !has_unknown_topic(),
+        None => !broker.presence.get_view().is_absent(node),
+    };
+    let brokers = (map.list_nodes(Role::Gateway))
+        .filter(|(node, _)| is_listed(*node))
+        .filter_map(|(node, _)| describe_gateway(caller, node));
     MetadataResponse::default()
         .with_brokers(brokers.collect())
         .with_cluster_id(Some(caller.broker.cluster_id.clone().into()))
@@ -75,6 +85,12 @@ fn describe_topic(caller: &Caller, name: TopicName, leader: BrokerId) -> Metadat
     let topic = MetadataResponseTopic::default();
     match caller.count_partitions(&name) {
         Ok(count) => topic.with_partitions((0..count).map(describe_partition).collect()),
+        // The map of an isolated gateway lacks the applications that were deployed since.
+        Err(Refusal { code: ResponseError::UnknownTopicOrPartition, .. })
+            if caller.broker.presence.get_view().is_isolated() =>
+        {
+            topic.with_error_code(ResponseError::LeaderNotAvailable.code())
+        }
         Err(refusal) => topic.with_error_code(refusal.report_code()),
     }
     .with_name(Some(name))

@@ -79,6 +79,8 @@ pub enum ShardRequest {
     OpenPortableProducer { secret: u64 },
     /// From a producer: adds the wait to the leader's status. Returns empty `Bytes`.
     ReportWait(BatchWait),
+    /// From a gateway. Returns `Kafka` with `Heartbeats`, from the leader's memory.
+    ExchangeHeartbeat(crate::kafka::GatewayHeartbeat),
 }
 
 /// A batch of inputs. A retry repeats `producer`, `sequence` and `records` exactly and returns the

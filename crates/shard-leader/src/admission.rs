@@ -105,9 +105,12 @@ pub fn check_request(
         ShardRequest::Subscribe { app, key_prefix, .. } => {
             session.authorize_workloads(map, Action::ReadOutputs, *app, key_prefix)
         }
-        ShardRequest::ReportThrottles(_) => match session.peer.role {
+        ShardRequest::ReportThrottles(_) | ShardRequest::ExchangeHeartbeat(_) => match session
+            .peer
+            .role
+        {
             Role::Gateway => Ok(()),
-            _ => Err(Error::PermissionDenied("only gateways report throttles".into())),
+            _ => Err(Error::PermissionDenied("only gateways send throttles and heartbeats".into())),
         },
         ShardRequest::ReportWait(wait) => {
             let error_bytes = wait.error.as_ref().map_or(0, String::len);

@@ -107,6 +107,7 @@ pub fn select_answer(
         | ShardRequest::DeliverMessages(_)
         | ShardRequest::Redrive(_)
         | ShardRequest::ReportWait(_)
+        | ShardRequest::ExchangeHeartbeat(_)
         | ShardRequest::AddCredit { .. }
         | ShardRequest::Unsubscribe { .. } => unreachable!("only reads pass a barrier"),
     };

@@ -11,6 +11,7 @@ mod batch_waits;
 mod branch_start;
 mod calls;
 mod configuration;
+mod gateway_heartbeats;
 mod key_queries;
 mod key_reader;
 mod latency;

@@ -51,7 +51,7 @@ impl Fetcher {
         let (mut selected, mut results, mut has_new_reader) = (BTreeSet::new(), Vec::new(), false);
         for topic in &request.topics {
             for fetch in &topic.partitions {
-                results.push(caller.resolve_output(&topic.topic, fetch.partition).and_then(
+                results.push(caller.resolve_leader(&topic.topic, fetch.partition).and_then(
                     |partition| {
                         if !selected.insert(partition) {
                             return Err(Refusal::new(

@@ -77,7 +77,7 @@ async fn find_offset(
     request: &ListOffsetsPartition,
 ) -> ListOffsetsPartitionResponse {
     let locate = async {
-        let partition = caller.resolve_output(topic, request.partition_index)?;
+        let partition = caller.resolve_leader(topic, request.partition_index)?;
         (locate_time(&caller.broker, partition, request.timestamp).await)
             .map_err(Refusal::map_transient(ResponseError::NotLeaderOrFollower))
     };

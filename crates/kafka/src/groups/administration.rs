@@ -1,12 +1,16 @@
 //! The requests with which tools list, describe and delete groups.
 
+use std::collections::BTreeSet;
+
 use futures_util::future::try_join_all;
 use kafka_protocol::{
     ResponseError,
     messages::{
         DeleteGroupsRequest, DeleteGroupsResponse, DescribeGroupsRequest, DescribeGroupsResponse,
-        GroupId, ListGroupsResponse, delete_groups_response::DeletableGroupResult,
+        GroupId, ListGroupsResponse, OffsetDeleteRequest, OffsetDeleteResponse,
+        delete_groups_response::DeletableGroupResult,
         list_groups_response::ListedGroup,
+        offset_delete_response::{OffsetDeleteResponsePartition, OffsetDeleteResponseTopic},
     },
 };
 use tailfold_protocol::{
@@ -18,17 +22,24 @@ use super::{
     api::{GroupApi, report_result},
     membership::PROTOCOL_TYPE,
 };
-use crate::{broker::describe_wrong_response, error::Refusal};
+use crate::{
+    broker::{Broker, describe_wrong_response},
+    error::Refusal,
+};
 
 impl GroupApi<'_> {
     /// Tools ask every broker and concatenate the results, so the gateways divide the shards among
     /// them. A division by coordinator would omit a group that moves between two requests.
+    /// Every gateway includes the shards of a gateway that the tool may not know.
     pub async fn list_groups(self) -> ListGroupsResponse {
         let (caller, map) = (self.caller, self.caller.get_map());
         let gateways = Vec::from_iter(map.list_nodes(Role::Gateway).map(|(node, _)| node));
-        let index = gateways.iter().position(|node| *node == caller.broker.node);
-        let shards = (map.list_shards())
-            .filter(|shard| index.is_none_or(|index| shard.0 as usize % gateways.len() == index));
+        let Broker { node, presence, .. } = &*caller.broker;
+        let is_included =
+            |gateway| gateway == *node || presence.get_view().may_be_unlisted(gateway);
+        let shards = map.list_shards().filter(|shard| {
+            !gateways.contains(node) || is_included(gateways[shard.0 as usize % gateways.len()])
+        });
         let summaries = shards.map(|shard| async move {
             let query = KafkaQuery::ListGroups { key_prefix: caller.grant.key_prefix.clone() };
             match caller.broker.send_query(shard, query).await? {
@@ -56,7 +67,7 @@ impl GroupApi<'_> {
 
     pub async fn describe_groups(self, request: DescribeGroupsRequest) -> DescribeGroupsResponse {
         let mut response = DescribeGroupsResponse::default();
-        for name in std::collections::BTreeSet::from_iter(request.groups) {
+        for name in BTreeSet::from_iter(request.groups) {
             let result =
                 self.run_operation(&name, |group, _| Ok(group.membership.describe_group())).await;
             let error_code = report_result(&result);
@@ -75,7 +86,7 @@ impl GroupApi<'_> {
                     return Err(ResponseError::NonEmptyGroup);
                 }
                 group.list_applications().next().ok_or(ResponseError::GroupIdNotFound)?;
-                group.clear_offsets();
+                group.retain_offsets(|_| false);
                 Ok(())
             });
             let error_code = report_result(&deletion.await);
@@ -84,5 +95,42 @@ impl GroupApi<'_> {
             );
         }
         response
+    }
+
+    /// Deletes the offsets of the topics to which no member subscribes.
+    pub async fn delete_offsets(self, request: OffsetDeleteRequest) -> OffsetDeleteResponse {
+        let topics = Vec::from_iter(request.topics.into_iter().map(|topic| {
+            let partitions = topic.partitions.iter().map(|partition| {
+                let index = partition.partition_index;
+                (index, self.caller.resolve_output(&topic.name, index))
+            });
+            (Vec::from_iter(partitions), topic.name)
+        }));
+        let deletion = self.run_operation(&request.group_id, move |group, _| {
+            if group.membership.is_empty() && group.list_applications().next().is_none() {
+                return Err(ResponseError::GroupIdNotFound);
+            }
+            let (mut deleted, mut results) = (BTreeSet::new(), Vec::new());
+            for (partitions, name) in topics {
+                let is_subscribed = group.membership.may_subscribe_to(&name);
+                let partitions = partitions.into_iter().map(|(index, partition)| {
+                    let result = partition.and_then(|partition| match is_subscribed {
+                        true => Err(Refusal::new(ResponseError::GroupSubscribedToTopic, &*name)),
+                        false => Ok(deleted.insert(partition)),
+                    });
+                    OffsetDeleteResponsePartition::default()
+                        .with_partition_index(index)
+                        .with_error_code(report_result(&result))
+                });
+                let topic = OffsetDeleteResponseTopic::default();
+                results.push(topic.with_partitions(partitions.collect()).with_name(name));
+            }
+            group.retain_offsets(|partition| !deleted.contains(partition));
+            Ok(results)
+        });
+        let result = deletion.await;
+        OffsetDeleteResponse::default()
+            .with_error_code(report_result(&result))
+            .with_topics(result.unwrap_or_default())
     }
 }

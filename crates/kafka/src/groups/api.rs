@@ -67,6 +67,7 @@ impl GroupApi<'_> {
         name: &str,
         operation: impl FnOnce(&mut Group, Instant, Waiter<T>) + Send + 'static,
     ) -> Result<T, Refusal> {
+        self.caller.broker.presence.refuse_if_isolated(ResponseError::NotCoordinator)?;
         let (waiter, response) = oneshot::channel();
         let (grant, map) = (self.caller.grant.clone(), self.caller.get_map());
         let authorize_and_run = move |group: &mut Group, now| {
@@ -113,26 +114,25 @@ impl GroupApi<'_> {
                 return Err(Refusal::for_transaction());
             }
             let group = self.resolve_group(&request.key)?;
-            let shard = locate_group(broker, &group);
-            let error = match broker
-                .send_command(
-                    shard,
-                    KafkaCommand::FindCoordinator {
-                        group,
-                        candidate: broker.node,
-                        owner: self.find_owner(),
-                    },
-                )
-                .await
-            {
-                Ok(KafkaResponse::Coordinator(node)) => match describe_gateway(self.caller, node) {
-                    Some(gateway) => return Ok(gateway),
-                    None => Error::NotFound(format!("the coordinator {node}")),
-                },
-                Ok(other) => describe_wrong_response(other),
-                Err(error) => error,
+            let claim = async {
+                // librdkafka asks only the gateway to which it is connected. The substitute claims
+                // the group at its first request, or refuses that, and the client asks again.
+                if let Some(substitute) = broker.select_substitute() {
+                    return Ok(substitute);
+                }
+                let (shard, candidate) = (locate_group(broker, &group), broker.node);
+                let command =
+                    KafkaCommand::FindCoordinator { group, candidate, owner: self.find_owner() };
+                match broker.send_command(shard, command).await? {
+                    KafkaResponse::Coordinator(node) => Ok(node),
+                    other => Err(describe_wrong_response(other)),
+                }
             };
-            Err(Refusal::new(ResponseError::CoordinatorNotAvailable, error))
+            let gateway = claim.await.and_then(|node| {
+                describe_gateway(self.caller, node)
+                    .ok_or_else(|| Error::NotFound(format!("the coordinator {node}")))
+            });
+            gateway.map_err(Refusal::map_transient(ResponseError::CoordinatorNotAvailable))
         };
         let response = FindCoordinatorResponse::default().with_error_message(None);
         match find.await {

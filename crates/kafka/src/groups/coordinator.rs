@@ -45,9 +45,10 @@ impl Group {
         self.update.get_or_insert_default().offsets.extend(offsets);
     }
 
-    pub fn clear_offsets(&mut self) {
-        self.offsets.clear();
-        self.update = Some(GroupUpdate { clears_offsets: true, ..Default::default() });
+    pub fn retain_offsets(&mut self, is_retained: impl Fn(&(AppId, GroupId)) -> bool) {
+        self.offsets.retain(|partition, _| is_retained(partition));
+        let offsets = self.offsets.clone();
+        self.update = Some(GroupUpdate { generation: None, clears_offsets: true, offsets });
     }
 }
 
@@ -83,7 +84,7 @@ impl Coordinators {
     }
 }
 
-/// Returns when the group is idle or has another coordinator.
+/// Returns when the group is idle or has another coordinator, or this gateway is isolated.
 async fn coordinate_group(
     broker: &Broker,
     (key, owner): (&GroupKey, Option<AppId>),
@@ -103,6 +104,10 @@ async fn coordinate_group(
     loop {
         let wakeup_at = (measured_at + (deadline - now)).min(renewed_at + RENEWAL_INTERVAL);
         let _ = timeout_at(wakeup_at, queue.recv_many(&mut operations, usize::MAX)).await;
+        // Its members must move, although it may still reach this shard and renew the lease.
+        if broker.presence.get_view().is_isolated() {
+            return Ok(());
+        }
         let previous = std::mem::replace(&mut measured_at, Instant::now());
         now = deadline.min(now + (measured_at - previous));
         if !operations.is_empty() || !group.membership.is_empty() {

@@ -8,12 +8,14 @@ use kafka_protocol::{
     messages::{
         HeartbeatRequest, HeartbeatResponse, JoinGroupRequest, JoinGroupResponse,
         LeaveGroupRequest, LeaveGroupResponse, SyncGroupRequest, SyncGroupResponse,
+        leave_group_response::MemberResponse,
     },
 };
 use tailfold_fair_limit::FairPermit;
 
 use super::{
     api::{GroupApi, report_result},
+    identity::create_member_id,
     membership::{MemberSettings, PROTOCOL_TYPE},
 };
 use crate::{access::Caller, error::Refusal};
@@ -23,8 +25,10 @@ const MAX_PROTOCOL_COUNT: usize = 16;
 const MAX_NAME_BYTES: usize = 255;
 /// Covers the names and the fixed size of a member.
 const OVERHEAD_BYTES: usize = 1024;
-/// From this version of `JoinGroup`, a new member receives its id before it joins.
+/// From this version of `JoinGroup`, a new dynamic member receives its id before it joins.
 const MEMBER_ID_REQUIRED_VERSION: i16 = 4;
+/// From this version, `LeaveGroup` has a list of members.
+const MEMBER_LIST_VERSION: i16 = 3;
 
 /// Bytes that a group retains, charged to the token that sent them.
 struct ChargedBytes {
@@ -61,6 +65,12 @@ fn parse_settings(
         let message =
             format!("expected at most {MAX_PROTOCOL_COUNT} protocols of type {PROTOCOL_TYPE:?}");
         return Err(Refusal::new(ResponseError::InconsistentGroupProtocol, message));
+    } else if let Some(id) = &request.group_instance_id
+        && !(1..=MAX_NAME_BYTES).contains(&id.len())
+    {
+        let message =
+            format!("group_instance_id has {} bytes, expected 1 to {MAX_NAME_BYTES}", id.len());
+        return Err(Refusal::new(ResponseError::InvalidRequest, message));
     }
     let session_timeout = Duration::from_millis(timeout_ms as u64);
     let protocols = (request.protocols.iter())
@@ -86,13 +96,14 @@ impl GroupApi<'_> {
             let settings = parse_settings(self.caller, client_id, &request)?;
             let mut id = request.member_id.to_string();
             if id.is_empty() {
-                id = format!("{:032x}", self.caller.broker.draw_random::<u128>());
+                let instance_id = request.group_instance_id.as_deref();
+                id = create_member_id(instance_id, self.caller.broker.draw_random());
                 let (reserved_id, timeout) = (id.clone(), settings.session_timeout);
                 self.run_operation(&request.group_id, move |group, now| {
                     group.membership.reserve_id(reserved_id, now + timeout)
                 })
                 .await?;
-                if version >= MEMBER_ID_REQUIRED_VERSION {
+                if version >= MEMBER_ID_REQUIRED_VERSION && instance_id.is_none() {
                     reported_id = id.into();
                     return Err(Refusal::new(
                         ResponseError::MemberIdRequired,
@@ -143,11 +154,30 @@ impl GroupApi<'_> {
         HeartbeatResponse::default().with_error_code(report_result(&heartbeat.await))
     }
 
-    pub async fn leave_group(self, request: LeaveGroupRequest) -> LeaveGroupResponse {
-        let LeaveGroupRequest { group_id, member_id, .. } = request;
+    pub async fn leave_group(self, version: i16, request: LeaveGroupRequest) -> LeaveGroupResponse {
+        let LeaveGroupRequest { group_id, member_id, members, .. } = request;
         let removal = self.run_operation(&group_id, move |group, now| {
-            group.membership.remove_member(now, &member_id)
+            let membership = &mut group.membership;
+            if version < MEMBER_LIST_VERSION {
+                return membership.remove_member(now, &member_id).map(|()| Vec::new());
+            }
+            let results = members.into_iter().map(|member| {
+                // An administrator names a static member only by its instance.
+                let found_id = (member.group_instance_id.as_deref())
+                    .filter(|_| member.member_id.is_empty())
+                    .and_then(|instance_id| membership.find_instance(instance_id));
+                let result =
+                    membership.remove_member(now, found_id.as_deref().unwrap_or(&member.member_id));
+                MemberResponse::default()
+                    .with_member_id(member.member_id)
+                    .with_group_instance_id(member.group_instance_id)
+                    .with_error_code(result.err().map_or(0, |error| error.code()))
+            });
+            Ok(results.collect())
         });
-        LeaveGroupResponse::default().with_error_code(report_result(&removal.await))
+        let result = removal.await;
+        LeaveGroupResponse::default()
+            .with_error_code(report_result(&result))
+            .with_members(result.unwrap_or_default())
     }
 }

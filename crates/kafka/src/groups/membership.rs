@@ -3,9 +3,12 @@
 //! # Invariant
 //!
 //! A generation starts only after every member of the previous one has rejoined, left or timed out,
-//! also if another coordinator started the previous one.
+//! also if another coordinator started the previous one. A static member's replacement rejoins for it.
 
-use std::{collections::BTreeMap, time::Duration};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    time::Duration,
+};
 
 use bytes::Bytes;
 use kafka_protocol::{
@@ -18,6 +21,9 @@ use kafka_protocol::{
 };
 use tailfold_protocol::kafka::{Assignments, GroupGeneration};
 use tokio::{sync::oneshot, time::Instant};
+
+use super::identity::parse_instance_id;
+use crate::records::FieldReader;
 
 pub(super) const PROTOCOL_TYPE: &str = "consumer";
 const MAX_MEMBER_COUNT: usize = 1024;
@@ -58,6 +64,13 @@ pub(super) struct MemberSettings {
 impl MemberSettings {
     fn find_subscription(&self, protocol: &str) -> Option<Bytes> {
         self.protocols.iter().find(|(name, _)| name == protocol).map(|(_, bytes)| bytes.clone())
+    }
+
+    /// Returns `None` if the subscription is unknown or malformed.
+    fn list_topics(&self) -> Option<BTreeSet<&str>> {
+        let mut fields = FieldReader(&self.protocols.first()?.1);
+        let (_version, topic_count) = (fields.read_i16()?, fields.read_i32()?);
+        (0..topic_count).map(|_| fields.read_string()).collect()
     }
 }
 
@@ -186,12 +199,68 @@ impl Membership {
         waiter: Waiter<JoinGroupResponse>,
     ) {
         if self.reserved_ids.remove(&id).is_none() && !self.members.contains_key(&id) {
-            return self.replies.push_reply(waiter, Err(ResponseError::UnknownMemberId));
-        } else if self.select_protocol(&id, &settings).is_none() {
+            return self.replies.push_reply(waiter, Err(self.describe_unknown_member(&id)));
+        }
+        let previous_id = parse_instance_id(&id).and_then(|instance| self.find_instance(instance));
+        if self.select_protocol(previous_id.as_ref().unwrap_or(&id), &settings).is_none() {
             return self.replies.push_reply(waiter, Err(ResponseError::InconsistentGroupProtocol));
+        }
+        if let Some(previous_id) = previous_id.filter(|previous_id| *previous_id != id) {
+            let previous = self.take_member(&previous_id, ResponseError::FencedInstanceId);
+            let previous = previous.expect("find_instance returned a member");
+            if self.phase == Phase::Stable
+                && settings.find_subscription(&self.protocol).is_some()
+                && (previous.settings.list_topics())
+                    .is_none_or(|topics| Some(topics) == settings.list_topics())
+            {
+                // The replacement must not be the leader, whose new assignments would be ignored.
+                let response =
+                    self.build_join_response(previous_id).with_member_id(id.clone().into());
+                let assignment = previous.assignment;
+                self.members.insert(id, Member { assignment, ..Member::new(settings, now, None) });
+                self.save_generation();
+                return self.replies.push_reply(waiter, Ok(response));
+            }
         }
         self.begin_rebalance(now);
         self.members.insert(id, Member::new(settings, now, Some(waiter)));
+    }
+
+    /// Returns the id of the static member that has `instance_id`.
+    pub fn find_instance(&self, instance_id: &str) -> Option<String> {
+        self.members.keys().find(|id| parse_instance_id(id) == Some(instance_id)).cloned()
+    }
+
+    fn describe_unknown_member(&self, id: &str) -> ResponseError {
+        match parse_instance_id(id).and_then(|instance_id| self.find_instance(instance_id)) {
+            Some(_) => ResponseError::FencedInstanceId,
+            None => ResponseError::UnknownMemberId,
+        }
+    }
+
+    /// Removes a member, and answers its waiting requests with `error`.
+    fn take_member(&mut self, id: &str, error: ResponseError) -> Option<Member> {
+        let mut member = self.members.remove(id)?;
+        if let Some(waiter) = member.join_waiter.take() {
+            self.replies.push_reply(waiter, Err(error));
+        }
+        if let Some(waiter) = member.sync_waiter.take() {
+            self.replies.push_reply(waiter, Err(error));
+        }
+        Some(member)
+    }
+
+    /// A member that is known only from the stored generation may subscribe to any topic.
+    pub fn may_subscribe_to(&self, topic: &str) -> bool {
+        let mut subscriptions = self.members.values().map(|member| member.settings.list_topics());
+        subscriptions.any(|topics| topics.is_none_or(|topics| topics.contains(topic)))
+    }
+
+    fn build_join_response(&self, leader_id: String) -> JoinGroupResponse {
+        JoinGroupResponse::default()
+            .with_generation_id(self.generation_id)
+            .with_protocol_name(Some(self.protocol.clone().into()))
+            .with_leader(leader_id.into())
     }
 
     /// Returns the first protocol of the member `id` that all other members support.
@@ -249,7 +318,9 @@ impl Membership {
         id: &str,
         generation_id: i32,
     ) -> Result<Phase, ResponseError> {
-        let member = self.members.get_mut(id).ok_or(ResponseError::UnknownMemberId)?;
+        let Some(member) = self.members.get_mut(id) else {
+            return Err(self.describe_unknown_member(id));
+        };
         if generation_id != self.generation_id {
             return Err(ResponseError::IllegalGeneration);
         }
@@ -286,7 +357,8 @@ impl Membership {
     }
 
     pub fn remove_member(&mut self, now: Instant, id: &str) -> Result<(), ResponseError> {
-        self.members.remove(id).ok_or(ResponseError::UnknownMemberId)?;
+        self.take_member(id, ResponseError::UnknownMemberId)
+            .ok_or_else(|| self.describe_unknown_member(id))?;
         self.begin_rebalance(now);
         Ok(())
     }
@@ -326,14 +398,14 @@ impl Membership {
         self.protocol = self
             .select_protocol(leader_id, &leader.settings)
             .expect("each join kept a common protocol");
-        let response = JoinGroupResponse::default()
-            .with_generation_id(self.generation_id)
-            .with_protocol_name(Some(self.protocol.clone().into()))
-            .with_leader(leader_id.clone().into());
+        let response = self.build_join_response(leader_id.clone());
         let subscriptions = self.members.iter().map(|(id, member)| {
-            JoinGroupResponseMember::default().with_member_id(id.clone().into()).with_metadata(
-                member.settings.find_subscription(&self.protocol).unwrap_or_default(),
-            )
+            JoinGroupResponseMember::default()
+                .with_member_id(id.clone().into())
+                .with_group_instance_id(parse_instance_id(id).map(|id| id.to_owned().into()))
+                .with_metadata(
+                    member.settings.find_subscription(&self.protocol).unwrap_or_default(),
+                )
         });
         let mut subscriptions = subscriptions.collect();
         for (id, member) in &mut self.members {
@@ -359,6 +431,7 @@ impl Membership {
         let members = self.members.iter().map(|(id, member)| {
             DescribedGroupMember::default()
                 .with_member_id(id.clone().into())
+                .with_group_instance_id(parse_instance_id(id).map(|id| id.to_owned().into()))
                 .with_client_id(member.settings.client_id.clone().into())
                 .with_member_metadata(
                     member.settings.find_subscription(&self.protocol).unwrap_or_default(),
@@ -376,25 +449,71 @@ impl Membership {
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::groups::identity::create_member_id;
 
     const SESSION_TIMEOUT: Duration = Duration::from_secs(10);
     const REBALANCE_TIMEOUT: Duration = Duration::from_secs(100);
 
-    fn create_generation(assignment_bytes: usize) -> GroupGeneration {
-        let now = Instant::now();
-        let mut membership = Membership::restore(GroupGeneration::default(), now);
-        let settings = MemberSettings {
+    fn create_settings(subscription: Bytes) -> MemberSettings {
+        MemberSettings {
             client_id: String::new(),
             session_timeout: SESSION_TIMEOUT,
             rebalance_timeout: REBALANCE_TIMEOUT,
-            protocols: vec![("range".into(), Bytes::new())],
-        };
+            protocols: vec![("range".into(), subscription)],
+        }
+    }
+
+    fn create_generation(assignment_bytes: usize) -> GroupGeneration {
+        let now = Instant::now();
+        let mut membership = Membership::restore(GroupGeneration::default(), now);
+        let settings = create_settings(Bytes::new());
         membership.reserve_id("member".into(), now).unwrap();
         membership.join_member(now, "member".into(), settings, oneshot::channel().0);
         membership.poll(now);
         let assignments = [("member".into(), vec![0; assignment_bytes].into())].into();
         membership.sync_member(now, ("member", 1), assignments, oneshot::channel().0);
         membership.unsaved_generation.unwrap()
+    }
+
+    /// Joins as a new process of the instance `a`, and returns its member id and any response.
+    fn join_instance(
+        membership: &mut Membership,
+        topic: u8,
+        random: u128,
+    ) -> (String, Option<JoinGroupResponse>) {
+        let (now, id) = (Instant::now(), create_member_id(Some("a"), random));
+        let subscription = Bytes::from(vec![0, 0, 0, 0, 0, 1, 0, 1, topic]);
+        let (waiter, mut response) = oneshot::channel();
+        membership.reserve_id(id.clone(), now).unwrap();
+        membership.join_member(now, id.clone(), create_settings(subscription), waiter);
+        membership.replies.send_all();
+        (id, response.try_recv().ok().map(Result::unwrap))
+    }
+
+    #[test]
+    fn a_static_member_fences_its_predecessor_and_rebalances_only_for_other_topics() {
+        let now = Instant::now();
+        let membership = &mut Membership::restore(GroupGeneration::default(), now);
+        let (first_id, _) = join_instance(membership, b'x', 1);
+        membership.poll(now);
+        let assignments = [(first_id.clone(), "partitions".into())].into();
+        membership.sync_member(now, (&first_id, 1), assignments, oneshot::channel().0);
+        assert!(membership.may_subscribe_to("x") && !membership.may_subscribe_to("y"));
+        for random in [2, 3] {
+            let (id, response) = join_instance(membership, b'x', random);
+            let response = response.unwrap();
+            assert_eq!(response.generation_id, 1);
+            assert_ne!(response.leader, response.member_id);
+            *membership = Membership::restore(membership.unsaved_generation.take().unwrap(), now);
+            assert_eq!(membership.members[&id].assignment, "partitions");
+            assert_eq!(membership.record_heartbeat(now, &id, 1), Ok(()));
+            let commit = membership.authorize_commit(now, &first_id, 1);
+            assert_eq!(commit, Err(ResponseError::FencedInstanceId));
+        }
+        join_instance(membership, b'x', 4);
+        assert_eq!(join_instance(membership, b'y', 5).1, None);
+        membership.poll(now);
+        assert_eq!((membership.generation_id, membership.members.len()), (2, 1));
     }
 
     /// Returns when a new coordinator evicts a member that only sends heartbeats.

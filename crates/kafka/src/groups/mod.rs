@@ -4,6 +4,7 @@
 mod administration;
 mod api;
 mod coordinator;
+mod identity;
 mod members;
 mod membership;
 mod offsets;

@@ -8,7 +8,7 @@ use tailfold_protocol::Error;
 use crate::error::Refusal;
 
 /// The limit of one batch's records after decompression.
-const MAX_BATCH_BYTES: usize = 16 << 20;
+pub(crate) const MAX_BATCH_BYTES: usize = 16 << 20;
 const STEP_BYTES: usize = 256 << 10;
 /// Starts the framing of the Java client, before two version numbers. librdkafka sends one raw block.
 const XERIAL_MAGIC: &[u8] = b"\x82SNAPPY\0";

@@ -7,6 +7,7 @@ mod compression;
 mod decode;
 mod encode;
 
+pub(crate) use self::compression::MAX_BATCH_BYTES;
 pub(crate) use decode::FieldReader;
 pub use decode::{Batch, BatchHeader, Record};
 pub use encode::BatchWriter;

@@ -18,6 +18,8 @@ use crate::{
 
 /// Another gateway can claim a consumer group that was not written for this long.
 pub const COORDINATOR_LEASE: Duration = Duration::from_secs(5);
+/// How often a gateway sends a [`GatewayHeartbeat`] to each shard.
+pub const HEARTBEAT_INTERVAL: Duration = Duration::from_secs(1);
 const SHARD_BITS: u32 = 16;
 
 /// A change that a gateway proposes. Each is idempotent, and names the response that it returns.
@@ -78,6 +80,17 @@ pub enum KafkaResponse {
     /// Like `Done`, and the application can have no more workloads in the shard.
     DoneAtQuota,
     Refused(WorkloadRefusal),
+    /// The recent heartbeats of the other gateways.
+    Heartbeats(Vec<(NodeId, GatewayHeartbeat)>),
+}
+
+/// What a gateway tells the other gateways through the shards' leaders.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct GatewayHeartbeat {
+    /// The shards that did not answer its previous heartbeat.
+    pub unreachable_shard_count: u32,
+    /// Whether it sends its Kafka clients to other gateways.
+    pub is_isolated: bool,
 }
 
 /// A count that follows the allocating shard's time in milliseconds, then that shard's id.

@@ -24,6 +24,7 @@ use crate::{
     branch_start::BranchStart,
     calls::Calls,
     configuration::ConfigurationSync,
+    gateway_heartbeats::GatewayHeartbeats,
     key_queries::KeyQueries,
     latency::LatencyRecorder,
     live_queries::LiveQueries,
@@ -66,6 +67,7 @@ pub struct Leader {
     latency: LatencyRecorder,
     timeline: Timeline,
     batch_waits: BatchWaits,
+    gateway_heartbeats: GatewayHeartbeats,
     last_entry_at: MonotonicTime,
 }
 
@@ -100,6 +102,7 @@ impl Leader {
             latency: LatencyRecorder::default(),
             timeline,
             batch_waits: BatchWaits::default(),
+            gateway_heartbeats: GatewayHeartbeats::default(),
             last_entry_at: context.now.monotonic,
         }
     }

@@ -3,7 +3,7 @@
 use tailfold_protocol::{
     Error,
     fault::FaultRange,
-    kafka::KafkaCommand,
+    kafka::{KafkaCommand, KafkaResponse},
     live_query::MAX_ARGUMENT_BYTES,
     message::Request,
     shard::{ShardRequest, ShardResponse, WorkloadQuery, WorkloadRef},
@@ -71,6 +71,12 @@ impl Leader {
             ShardRequest::ReportWait(wait) => {
                 self.batch_waits.record_report(context.now.monotonic, session.peer, wait);
                 requester.send_shard_result(context, Ok(ShardResponse::Bytes(Default::default())));
+            }
+            ShardRequest::ExchangeHeartbeat(heartbeat) => {
+                let (now, sender) = (context.now.monotonic, session.peer);
+                let others = self.gateway_heartbeats.exchange_heartbeat(now, sender, heartbeat);
+                let response = ShardResponse::Kafka(Box::new(KafkaResponse::Heartbeats(others)));
+                requester.send_shard_result(context, Ok(response));
             }
             ShardRequest::BeginEpoch => {
                 let read = self.reads.admit_read(PendingRead::new(requester, session, request))?;

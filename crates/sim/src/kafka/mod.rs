@@ -12,6 +12,7 @@ mod neighbors;
 mod outputs;
 mod process;
 mod producers;
+mod relocation;
 mod runtime;
 mod sockets;
 
@@ -199,11 +200,13 @@ impl Simulation {
         Ok(())
     }
 
-    /// Moves all wall clocks forward by a random duration, sometimes after a long freeze.
+    /// Moves all wall clocks forward by a random duration, sometimes after a long fault.
     pub fn skip_time(&mut self) -> Result<(), Violation> {
         self.require_convergence()?;
         if self.world.scheduler.random.random_bool(0.15) {
             self.freeze_servers()?;
+        } else if self.world.scheduler.random.random_bool(0.15) {
+            self.relocate_kafka_clients()?;
         }
         let durations = [Duration::ZERO, 35 * MINUTE, 26 * HOUR, 26 * HOUR, 3 * DAY, 11 * DAY];
         let mut remaining = self.world.scheduler.draw_item(&durations);

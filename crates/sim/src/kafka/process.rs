@@ -2,7 +2,10 @@
 
 use std::{future::ready, sync::Arc, time::Duration};
 
-use futures_util::{FutureExt, future::Shared};
+use futures_util::{
+    FutureExt,
+    future::{Shared, select},
+};
 use rand::{SeedableRng, rngs::StdRng};
 use tailfold_client::{Client, DrivenCore};
 use tailfold_fair_limit::{FairLimit, FairLimitConfig, ThrottleSet};
@@ -74,6 +77,10 @@ impl KafkaProcess {
         let server =
             GATEWAYS.contains(&node).then(|| (create_server(node, &client, seed), stop_sender));
         let (runtime, shutdown) = (VirtualRuntime::new(), shutdown.shared());
+        if let Some((server, _)) = &server {
+            let heartbeats = Box::pin(server.send_heartbeats(client.clone()));
+            runtime.get_handle().spawn(select(shutdown.clone(), heartbeats).map(drop));
+        }
         Self { client, connector, core, runtime, sockets, server, shutdown }
     }
 

@@ -31,7 +31,7 @@ const KEYS: [&str; 4] = ["a", "b", "c", "d"];
 /// The first byte of an input that the guest rejects.
 const REJECTED_BYTE: u8 = 255;
 
-fn get_topic_name() -> TopicName {
+pub fn get_topic_name() -> TopicName {
     TopicName(format!("{}{OUTPUT_TOPIC_SUFFIX}", CONSUMER_APP.1).into())
 }
 

@@ -1,0 +1,259 @@
+//! Which gateways can serve Kafka clients.
+//!
+//! No node connects to a gateway. In each round, a gateway therefore sends a heartbeat to every
+//! shard's leader, and receives the heartbeats of the other gateways. Thresholds count rounds, so a
+//! gateway that was frozen concludes nothing from the elapsed time. Presence affects only
+//! availability: any gateway can safely serve any request.
+
+use std::collections::BTreeMap;
+
+use futures_util::future::join_all;
+use kafka_protocol::ResponseError;
+use tailfold_client::Client;
+use tailfold_protocol::{
+    NodeId, Role,
+    kafka::{GatewayHeartbeat, HEARTBEAT_INTERVAL, KafkaResponse},
+    shard::{ShardRequest, ShardResponse},
+    version::FormatVersion,
+};
+use tokio::{sync::watch, time::sleep};
+
+use crate::error::{ConnectionError, Refusal};
+
+/// After this many consecutive rounds, this gateway is isolated, or another one is absent. A shard
+/// that fails for all gateways is in all of their heartbeats by then.
+const FAILED_ROUND_COUNT: u32 = 3;
+/// For this many rounds after a peer could be absent, a client's broker list can still lack it.
+const UNLISTED_ROUND_COUNT: u32 = 5;
+
+type Heartbeats = Vec<(NodeId, GatewayHeartbeat)>;
+
+/// Another gateway. It is present until the shards say otherwise.
+#[derive(Default)]
+struct Peer {
+    missed_round_count: u32,
+    remaining_unlisted_round_count: u32,
+}
+
+/// One gateway's conclusions from the completed rounds.
+#[derive(Default)]
+pub(crate) struct View {
+    peers: BTreeMap<NodeId, Peer>,
+    unreachable_shard_count: u32,
+    failed_round_count: u32,
+    /// How often an absent peer has become present.
+    return_count: u64,
+}
+
+impl View {
+    /// Whether this gateway reaches no shard, or fewer than another one does. The only gateway of a
+    /// cluster is never isolated.
+    pub fn is_isolated(&self) -> bool {
+        self.failed_round_count >= FAILED_ROUND_COUNT
+    }
+
+    /// Whether `node` has stopped or is isolated.
+    pub fn is_absent(&self, node: NodeId) -> bool {
+        self.peers.get(&node).is_some_and(|peer| peer.missed_round_count >= FAILED_ROUND_COUNT)
+    }
+
+    /// Whether some gateway may have omitted `node` from a recent `Metadata` response.
+    pub fn may_be_unlisted(&self, node: NodeId) -> bool {
+        self.peers.get(&node).is_some_and(|peer| peer.remaining_unlisted_round_count > 0)
+    }
+
+    /// Returns the gateways to which an isolated one sends its clients. It cannot learn that an
+    /// absent peer has returned, so without a present one it names the absent ones.
+    pub fn list_substitutes(&self) -> Vec<NodeId> {
+        let (absent, present): (Vec<_>, Vec<_>) =
+            self.peers.keys().partition(|node| self.is_absent(**node));
+        if present.is_empty() { absent } else { present }
+    }
+
+    fn create_heartbeat(&self) -> GatewayHeartbeat {
+        let unreachable_shard_count = self.unreachable_shard_count;
+        GatewayHeartbeat { unreachable_shard_count, is_isolated: self.is_isolated() }
+    }
+
+    /// `responses` has one item for each shard, which is `None` if the shard did not answer.
+    fn record_round(&mut self, peers: &[NodeId], responses: &[Option<Heartbeats>]) {
+        let unreachable_count = responses.iter().filter(|response| response.is_none()).count();
+        let has_response = unreachable_count < responses.len();
+        self.unreachable_shard_count = unreachable_count as u32;
+        self.peers.retain(|node, _| peers.contains(node));
+        let mut has_failed = !has_response;
+        for node in peers {
+            let peer = self.peers.entry(*node).or_default();
+            let peer_unreachable_count = (responses.iter().flatten().flatten())
+                .filter(|(sender, heartbeat)| sender == node && !heartbeat.is_isolated)
+                .map(|(_, heartbeat)| heartbeat.unreachable_shard_count)
+                .max();
+            if let Some(count) = peer_unreachable_count {
+                has_failed |= count < self.unreachable_shard_count;
+                self.return_count += u64::from(peer.missed_round_count >= FAILED_ROUND_COUNT);
+                peer.missed_round_count = 0;
+            } else if has_response {
+                peer.missed_round_count = peer.missed_round_count.saturating_add(1);
+            }
+            // The rounds of another gateway can end up to one round earlier.
+            peer.remaining_unlisted_round_count =
+                if peer.missed_round_count >= FAILED_ROUND_COUNT - 1 {
+                    UNLISTED_ROUND_COUNT
+                } else {
+                    peer.remaining_unlisted_round_count.saturating_sub(1)
+                };
+        }
+        self.failed_round_count =
+            if has_failed { self.failed_round_count.saturating_add(1) } else { 0 };
+    }
+}
+
+/// Publishes the [`View`] after every round.
+#[derive(Default)]
+pub(crate) struct Presence(watch::Sender<View>);
+
+impl Presence {
+    pub fn get_view(&self) -> watch::Ref<'_, View> {
+        self.0.borrow()
+    }
+
+    /// Never returns.
+    pub async fn send_heartbeats(&self, node: NodeId, client: &Client) {
+        let client = client.with_timeout(HEARTBEAT_INTERVAL);
+        loop {
+            let (map, round_end) = (client.get_cluster_map(), sleep(HEARTBEAT_INTERVAL));
+            let gateways = map.list_nodes(Role::Gateway).map(|(gateway, _)| gateway);
+            let peers = Vec::from_iter(gateways.filter(|gateway| *gateway != node));
+            if peers.is_empty() || map.active_version < FormatVersion::V3 {
+                self.0.send_replace(View::default());
+                round_end.await;
+                continue;
+            }
+            let request = ShardRequest::ExchangeHeartbeat(self.get_view().create_heartbeat());
+            let results =
+                map.list_shards().map(|shard| client.request_shard(shard, request.clone()));
+            let mut responses = Vec::new();
+            for result in join_all(results).await {
+                responses.push(match result {
+                    Ok(ShardResponse::Kafka(response)) => match *response {
+                        KafkaResponse::Heartbeats(heartbeats) => Some(heartbeats),
+                        _ => None,
+                    },
+                    _ => None,
+                });
+            }
+            let was_isolated = self.get_view().is_isolated();
+            self.0.send_modify(|view| view.record_round(&peers, &responses));
+            let GatewayHeartbeat { unreachable_shard_count, is_isolated } =
+                self.get_view().create_heartbeat();
+            if is_isolated && !was_isolated {
+                tracing::warn!(unreachable_shard_count, "sending Kafka clients to other gateways");
+            } else if was_isolated && !is_isolated {
+                tracing::info!(unreachable_shard_count, "serving Kafka clients again");
+            }
+            round_end.await;
+        }
+    }
+
+    /// Resolves once a peer returns after this call. A client that lacks the peer's address could
+    /// not move there when this gateway stops, and it requests metadata after a disconnection.
+    pub fn wait_for_return(&self) -> impl Future<Output = ()> + use<> {
+        let (mut receiver, count) = (self.0.subscribe(), self.get_view().return_count);
+        async move { drop(receiver.wait_for(|view| view.return_count > count).await) }
+    }
+
+    pub fn refuse_if_isolated(&self, code: ResponseError) -> Result<(), Refusal> {
+        match self.get_view().is_isolated() {
+            true => Err(Refusal::new(code, ConnectionError::Isolated)),
+            false => Ok(()),
+        }
+    }
+
+    /// Fails if this gateway is isolated before `work` completes.
+    pub async fn complete_unless_isolated<T>(
+        &self,
+        work: impl Future<Output = Result<T, ConnectionError>>,
+    ) -> Result<T, ConnectionError> {
+        let wait_for_isolation =
+            async { drop(self.0.subscribe().wait_for(View::is_isolated).await) };
+        tokio::select! {
+            biased;
+            result = work => result,
+            () = wait_for_isolation => Err(ConnectionError::Isolated),
+        }
+    }
+
+    /// Like [`Self::complete_unless_isolated`], but an isolated gateway does not start `work`. It
+    /// fails only after the current round, so that an outage of all shards costs a client at most
+    /// one retry per round.
+    pub async fn start_unless_isolated<T>(
+        &self,
+        work: impl Future<Output = Result<T, ConnectionError>>,
+    ) -> Result<T, ConnectionError> {
+        let mut receiver = self.0.subscribe();
+        if receiver.borrow().is_isolated() {
+            let _ = receiver.changed().await;
+            if receiver.borrow().is_isolated() {
+                return Err(ConnectionError::Isolated);
+            }
+        }
+        self.complete_unless_isolated(work).await
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const PEER: NodeId = NodeId::new(Role::Gateway, 1);
+
+    /// Records rounds in which `response_count` of 4 shards answer with the peer's `heartbeat`.
+    fn record_rounds(
+        view: &mut View,
+        round_count: u32,
+        response_count: usize,
+        heartbeat: Option<(u32, bool)>,
+    ) {
+        let heartbeats = Vec::from_iter(heartbeat.map(|(unreachable_shard_count, is_isolated)| {
+            (PEER, GatewayHeartbeat { unreachable_shard_count, is_isolated })
+        }));
+        let mut responses = vec![Some(heartbeats); response_count];
+        responses.resize(4, None);
+        (0..round_count).for_each(|_| view.record_round(&[PEER], &responses));
+    }
+
+    #[test]
+    fn is_isolated_only_without_shards_or_with_fewer_than_a_peer() {
+        for (response_count, heartbeat, expected) in [
+            (0, None, true),
+            (3, Some((0, false)), true),
+            (3, Some((1, false)), false),
+            (3, Some((0, true)), false),
+            (3, None, false),
+        ] {
+            let view = &mut View::default();
+            record_rounds(view, FAILED_ROUND_COUNT - 1, response_count, heartbeat);
+            assert!(!view.is_isolated());
+            record_rounds(view, 1, response_count, heartbeat);
+            assert_eq!(view.is_isolated(), expected, "{response_count} {heartbeat:?}");
+            record_rounds(view, 1, 4, heartbeat);
+            assert!(!view.is_isolated());
+        }
+    }
+
+    #[test]
+    fn a_peer_is_absent_only_if_the_shards_answer_without_it() {
+        let view = &mut View::default();
+        record_rounds(view, 10, 0, None);
+        assert!(!view.is_absent(PEER));
+        record_rounds(view, FAILED_ROUND_COUNT - 1, 4, None);
+        assert!(!view.is_absent(PEER) && view.may_be_unlisted(PEER));
+        record_rounds(view, 1, 4, Some((1, true)));
+        assert!(view.is_absent(PEER));
+        assert_eq!(view.list_substitutes(), [PEER]);
+        record_rounds(view, UNLISTED_ROUND_COUNT - 1, 4, Some((0, false)));
+        assert!(!view.is_absent(PEER) && view.may_be_unlisted(PEER));
+        record_rounds(view, 1, 4, Some((0, false)));
+        assert_eq!((view.may_be_unlisted(PEER), view.return_count), (false, 1));
+    }
+}
