@@ -24,6 +24,9 @@ buys 15 ms of stall for half as much CPU again.
 - **Starting at `lane`.** A load that starts at the peak then moves every workload in its first seconds: with 300 agents,
   34.9 CPU s per million, and a p99 of 177 against 100 ms in the mixed profile's first 4 s. An application now starts at
   `shard` and narrows after two quiet minutes, so a short run at a low rate does not show the saving of `lane`.
+- **The first home agent as the `shard` owner.** Where no agent shares a zone with a log node, as with one zone for each host, only
+  4 of 12 agents were first. They saturated when a load started at the peak, and the first second stalled for 0.8 to 1.6 s. CPU
+  profiles of whole machines hid it; the run time of each thread showed it.
 - **Counting all fold time.** Creating 40,000 workloads widened an application that then ran at 25,000 inputs/s. The
   first input and the instantiation no longer count. Neither does replay, which a move itself causes.
 - **Counting only finished jobs.** Looping inputs never finish, so an application that waits for threads counts as a full agent.

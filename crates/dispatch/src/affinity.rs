@@ -33,7 +33,15 @@ pub(crate) fn list_owners_by_spread(
     if zone_agents.is_empty() {
         zone_agents.clone_from(&lane_agents);
     }
-    [lane_agents, Vec::from_iter(zone_agents.first().copied()), zone_agents, home_agents]
+    // Shards with equal home agents take them in turn.
+    let pass = count_passes(agents.len(), shard, min_count);
+    let shard_agent = pass.checked_rem(zone_agents.len()).map(|index| zone_agents[index]);
+    [lane_agents, Vec::from_iter(shard_agent), zone_agents, home_agents]
+}
+
+/// Returns how many times the shards before `shard` have used all agents as their home agents.
+fn count_passes(agent_count: usize, shard: GroupId, min_count: usize) -> usize {
+    shard.0 as usize * min_count / agent_count.max(1)
 }
 
 fn find_preferred_leader(map: &ClusterMap, shard: GroupId) -> Option<NodeId> {
@@ -115,7 +123,7 @@ pub(crate) fn list_extra_successors(
     if !(1..shard_count * min_count).contains(&agents.len()) {
         return Vec::new();
     }
-    let pass = shard.0 as usize * min_count / agents.len();
+    let pass = count_passes(agents.len(), shard, min_count);
     let other = GroupId(((shard.0 as usize + 1 + pass) % shard_count) as u32);
     list_home_agents(agents, other, shard_count, min_count)
 }
@@ -214,6 +222,22 @@ mod tests {
             }
             assert_eq!(used.map(|agents| agents.len()), expected_counts);
         }
+    }
+
+    #[test]
+    fn a_new_application_uses_every_agent_when_no_agent_is_in_a_log_nodes_zone() {
+        let mut map = ClusterMap::new(6, 5, Default::default());
+        for (role, count) in [(Role::Log, 5), (Role::Agent, 12)] {
+            map.nodes.extend((0..count).map(|index| NodeId::new(role, index)).map(|node| {
+                let zone = node.to_string();
+                (node, NodeInfo { address: String::new(), zone, is_draining: false })
+            }));
+        }
+        assign_initial_placements(&mut map, SHARD_COUNT as u32);
+        let list_owners =
+            |shard| list_owners_by_spread(&map, shard, 3)[Spread::default() as usize].clone();
+        let sets: Vec<_> = map.list_shards().map(list_owners).collect();
+        assert!((0..12).all(|index| count_shards(&sets, index) == 2), "{sets:?}");
     }
 
     #[test]
