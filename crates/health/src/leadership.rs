@@ -104,7 +104,7 @@ impl LeadershipPolicy {
         } else if self.transfer.is_some() {
             return None;
         } else if condition.outage_duration >= CUT_OFF_DELAY + CUT_OFF_NOTICE {
-            "no agent responds"
+            "no agent or no metadata replica responds"
         } else if health.is_disk_full {
             "the disk is full"
         } else if !view.placement.contains(&view.node) {

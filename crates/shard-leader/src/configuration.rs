@@ -32,6 +32,8 @@ pub struct ConfigurationSync {
     /// silent replica and take `FETCH_TIMEOUT`.
     leader_hint: Option<NodeId>,
     asked_node: Option<NodeId>,
+    /// The start of the first fetch of an update that has not arrived.
+    waiting_since: Option<MonotonicTime>,
     /// Of the node to ask without a hint. An answer resets it.
     next_node_index: usize,
     /// The deployment and the directive after which an update was last fetched, and last proposed.
@@ -109,7 +111,7 @@ impl ConfigurationSync {
                 .then_some((app, deployment, directive))
         });
         let Some((app, deployment, directive)) = missing else {
-            self.synchronized_versions = versions;
+            (self.synchronized_versions, self.waiting_since) = (versions, None);
             return None;
         };
         // Requests need the application's entry in the map, also after a power loss of every node
@@ -119,10 +121,17 @@ impl ConfigurationSync {
         }
         if context.now.monotonic >= self.deadline {
             self.fetched_update = missing;
+            self.waiting_since.get_or_insert(context.now.monotonic);
             let request = MetadataRequest::GetApplicationUpdate { app, deployment, directive };
             self.start_fetch(context, request);
         }
         Some(self.deadline)
+    }
+
+    /// Returns for how long no node has supplied an update, beyond the timeouts of two silent ones.
+    pub fn get_outage_duration(&self, now: MonotonicTime) -> Duration {
+        self.waiting_since
+            .map_or(Duration::ZERO, |since| now.duration_since(since + 2 * FETCH_TIMEOUT))
     }
 
     fn replicate_directory(
@@ -187,6 +196,7 @@ impl ConfigurationSync {
         self.close_connection(context);
         if result.is_ok() {
             (self.leader_hint, self.next_node_index) = (self.asked_node, 0);
+            self.waiting_since = None;
         }
         match result {
             Ok(Response::Metadata(MetadataResponse::Deployment { app, deployment, module })) => {

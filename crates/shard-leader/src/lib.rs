@@ -145,7 +145,12 @@ impl Service for Shard {
     fn get_outage_duration(&self, now: MonotonicTime) -> std::time::Duration {
         self.leader
             .as_ref()
-            .map(|leader| leader.dispatcher.get_outage_duration(now))
+            .map(|leader| {
+                leader
+                    .dispatcher
+                    .get_outage_duration(now)
+                    .max(leader.configuration.get_outage_duration(now))
+            })
             .unwrap_or_default()
     }
 

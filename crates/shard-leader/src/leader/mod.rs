@@ -61,7 +61,7 @@ pub struct Leader {
     calls: Calls,
     live_queries: LiveQueries,
     subscriptions: Subscriptions,
-    configuration: ConfigurationSync,
+    pub configuration: ConfigurationSync,
     relay: Relay,
     timer_scheduler: TimerScheduler,
     latency: LatencyRecorder,

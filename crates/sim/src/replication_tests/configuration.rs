@@ -68,3 +68,12 @@ fn a_shard_fetches_changes_from_a_metadata_replica_that_the_placement_omits() {
         simulation.require_application_updates()
     });
 }
+
+#[test]
+fn a_leader_that_reaches_no_metadata_replica_hands_over_for_a_change() {
+    run_scenario(6, 3, |simulation, nodes| {
+        let replicas = simulation.separate_metadata_group(nodes)?;
+        simulation.block_paths(&nodes[..1], &replicas, false);
+        simulation.require_application_updates()
+    });
+}
