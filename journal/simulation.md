@@ -172,21 +172,28 @@ Each sweep ran on 16 machines of 8 cores. Machine N, from 12 to 27, ran one vari
 | 500,000,000 | 5fa030f | 26,200 | 18 |
 | 600,000,000 | f850e7f, with the first corrections | 71,600 | 8 |
 | 700,000,000 | a017df5, with further corrections | 105,800 | 3 |
+| 800,000,000 | c92d960, with the lead of 4bbe28a | 98,400 | 3 |
+| 900,000,000 | 04f99e8 | 129,600 | 3 |
 
 ### Faults in the product
 
 | Seeds | Fault | Fix |
 |---|---|---|
 | 5 of 2,000 `releases`, such as 524001742 | A shard's leader that could not reach the metadata leader never received a resumption or a deployment | A metadata follower answers, if it has a leader and its node knows no newer map. Without those conditions it could serve a history that a rewind had replaced |
-| 724007583 | The only such follower was one that the placement already omitted | The leader also asks the other log nodes |
+| 724007583, 824006463 | The only such follower was one that the placement already omitted | The leader also asks the other log nodes |
+| 924004899 | The shard's leader reached no metadata replica at all. Its workload was paused, so no waiting input made it hand over | It hands over after 6.5 s without the update. While the metadata group is down and an update is pending, the leadership therefore rotates |
 | 615011843, 715007511 | A leader without agents handed over to a node outside the placement, which returned the group after 50 ms, again and again | That node waits until its successor has been stable for 2 s. Waiting for the whole backoff would delay a drain by up to 120 s |
 | 613004614, 621000339 | An idle shard did not dial its only agent, which was draining, and `status` called it stalled | It dials draining agents if there are no others |
 | 618002398 | After all clocks were set back, a leader whose own clock was an hour ahead reported 1.5 s as the backup's age, for 2.5 s | The lead is measured against a majority of clocks |
 | 819001021, 827000231 | A restore skipped a cluster that was restorable only to a time outside every reported period, and took the previous cluster | The choice of the source uses the planner |
+| 924000945 | **Lost a file.** A new replica copied the leader's damaged key file. The only intact voter was then removed, because one that had died 1.3 s earlier still counted as intact | Only a caught-up voter counts |
+| 926006368 | **Lost a module.** The leader's copy was damaged, and the other was the last entry of a lagging follower. The leader had restarted and knew no earlier term, so the follower could not commit that entry, and replaced it with the damaged checkpoint | A checkpoint keeps the starts of the last 256 terms. Refusing the checkpoint would have kept the entry and stalled for good |
+| 520000553, 520001335 | `status` called a node degraded | An idle link's sample counts once (f850e7f) |
+| The scenario `a_leader_with_a_slow_disk_hands_over_once` | A leader with a backlog of flushes admitted no input and wrote no WAL. Its measured latency decayed, and nobody deposed it for 4.8 s | The latency does not decay during a backlog |
 
 ### Faults in the simulator
 
-Each was confirmed at the commit of its seed. A seed that passes on later code shows nothing: all 15 that were tried did.
+Each was diagnosed at the commit of its seed. A seed that passes on later code shows nothing: all 15 that were tried did.
 
 | Seeds | Cause | Correction |
 |---|---|---|
@@ -199,4 +206,3 @@ Each was confirmed at the commit of its seed. A seed that passes on later code s
 | 627000561 | A leader that keeps 2 KiB of entries cannot cover a transfer of 350 ms under load, so a learner fetched checkpoints for 60 s | With that limit, the load ends after 3 s. With 1 MiB it continues |
 | 25001146, 622000495, 723001414 | A shard's time follows a jump of all clocks up to a heartbeat later. A group that was joined meanwhile expired, and an output had the old time | The exemption for a jump extends 500 ms past it |
 | 521000133, 522000153 | librdkafka renumbered a record after another topic's error, and a request was delayed by 11 days. No broker can recognize either retry | See [kafka-producer-errors.md](kafka-producer-errors.md) |
-| 520000553, 520001335 | `status` called a node degraded; this one was in the product | An idle link's sample counts once (f850e7f) |
