@@ -174,6 +174,8 @@ Each sweep ran on 16 machines of 8 cores. Machine N, from 12 to 27, ran one vari
 | 700,000,000 | a017df5, with further corrections | 105,800 | 3 |
 | 800,000,000 | c92d960, with the lead of 4bbe28a | 98,400 | 3 |
 | 900,000,000 | 04f99e8 | 129,600 | 3 |
+| 1,000,000,000 | c4c319f, with the starts of terms | 127,000 | 2 |
+| 1,100,000,000 | fefca1b, with the handover for an update | 222,000 | 1 |
 
 ### Faults in the product
 
@@ -181,7 +183,7 @@ Each sweep ran on 16 machines of 8 cores. Machine N, from 12 to 27, ran one vari
 |---|---|---|
 | 5 of 2,000 `releases`, such as 524001742 | A shard's leader that could not reach the metadata leader never received a resumption or a deployment | A metadata follower answers, if it has a leader and its node knows no newer map. Without those conditions it could serve a history that a rewind had replaced |
 | 724007583, 824006463 | The only such follower was one that the placement already omitted | The leader also asks the other log nodes |
-| 924004899 | The shard's leader reached no metadata replica at all. Its workload was paused, so no waiting input made it hand over | It hands over after 6.5 s without the update. While the metadata group is down and an update is pending, the leadership therefore rotates |
+| 924004899, 1024007506 | The shard's leader reached no metadata replica at all. Its workload was paused, so no waiting input made it hand over | It hands over after 6.5 s without the update. While the metadata group is down and an update is pending, the leadership therefore rotates |
 | 615011843, 715007511 | A leader without agents handed over to a node outside the placement, which returned the group after 50 ms, again and again | That node waits until its successor has been stable for 2 s. Waiting for the whole backoff would delay a drain by up to 120 s |
 | 613004614, 621000339 | An idle shard did not dial its only agent, which was draining, and `status` called it stalled | It dials draining agents if there are no others |
 | 618002398 | After all clocks were set back, a leader whose own clock was an hour ahead reported 1.5 s as the backup's age, for 2.5 s | The lead is measured against a majority of clocks |
@@ -205,4 +207,9 @@ Each was diagnosed at the commit of its seed. A seed that passes on later code s
 | 627000196 | A time before the first restorable one was refused as `NoCommonTime`, not `TooEarly` | Both are accepted |
 | 627000561 | A leader that keeps 2 KiB of entries cannot cover a transfer of 350 ms under load, so a learner fetched checkpoints for 60 s | With that limit, the load ends after 3 s. With 1 MiB it continues |
 | 25001146, 622000495, 723001414 | A shard's time follows a jump of all clocks up to a heartbeat later. A group that was joined meanwhile expired, and an output had the old time | The exemption for a jump extends 500 ms past it |
+| 1023008354 | A pause exempted a subscriber with a dead connection from catching up before the archive's outage | The run first waits for the subscribers |
+| 1121003695 | The task that fills the table of groups continued across a jump of 26 hours, and took the slot of a group that had expired in it | It stops at a jump |
 | 521000133, 522000153 | librdkafka renumbered a record after another topic's error, and a request was delayed by 11 days. No broker can recognize either retry | See [kafka-producer-errors.md](kafka-producer-errors.md) |
+
+**Open.** In `restored-payments` seed 72 at 8e2e75f, `status` reports a wait of 14.6 s for an input that has waited 16.1 s. The clocks had been
+set back, so the likely cause is a wait that is measured in the log's time, at half speed.

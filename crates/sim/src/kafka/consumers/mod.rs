@@ -156,14 +156,15 @@ async fn fill_group_table(
     }
     let (context, locate_group) =
         (&context, |name: &str| context.client.locate_shard(AppId(0), name));
-    let shard = locate_group(&groups[0].name);
+    let (shard, skipped_time) = (locate_group(&groups[0].name), context.lock_state().skipped_time);
     let create_groups = async |connection_index| {
         let mut connection = context.connect(context.draw_item(&GATEWAYS)).await?;
         let names = (0..).map(|index| format!("unused-{connection_index}-{index}"));
         for name in names.filter(|name| locate_group(name) == shard) {
             let request = FindCoordinatorRequest::default().with_key(name.into());
             let response = connection.exchange_request(2, &request, REQUEST_TIMEOUT).await?;
-            if response.error_code != 0 {
+            // A jump of the clocks can remove one of `groups`, which then needs a free slot.
+            if response.error_code != 0 || context.lock_state().skipped_time > skipped_time {
                 break;
             }
             context.count_event("unused groups");
