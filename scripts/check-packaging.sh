@@ -22,7 +22,8 @@ PATH=$prefix/bin:$prefix/venv/bin:$PATH
 npx --yes dockerfile-utils@0.16 lint Dockerfile
 for bootstrap in true false; do
     helm lint --quiet --strict --set "bootstrap=$bootstrap,podMonitor.enabled=true" packaging/helm/tailfold
-    helm template --set "bootstrap=$bootstrap" packaging/helm/tailfold >"$prefix/manifests.yaml"
+    helm template --set "bootstrap=$bootstrap,log.walStorage=8Gi" packaging/helm/tailfold \
+        >"$prefix/manifests.yaml"
     kubernetes-validate --quiet --strict "$prefix/manifests.yaml"
 done
 

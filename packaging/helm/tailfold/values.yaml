@@ -12,6 +12,9 @@ log:
   replicas: 5
   storage: 500Gi
   storageClassName: ""
+  # A second volume for the WAL, of at least 8Gi. To replace a lost disk, delete both claims.
+  walStorage: ""
+  walStorageClassName: ""
   # For a web identity, or for static archive credentials from a Secret.
   serviceAccountName: default
   envFrom: []

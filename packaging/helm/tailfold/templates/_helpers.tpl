@@ -24,3 +24,16 @@ securityContext:
   allowPrivilegeEscalation: false
   capabilities: { drop: [ALL] }
 {{- end }}
+
+{{/* The argument is a list of the name, the size and the storage class. */}}
+{{- define "tailfold.claim" -}}
+metadata:
+  name: {{ first . }}
+spec:
+  accessModes: [ReadWriteOnce]
+  {{- with last . }}
+  storageClassName: {{ . }}
+  {{- end }}
+  resources:
+    requests: { storage: {{ index . 1 }} }
+{{- end }}

@@ -76,6 +76,9 @@ spec:
               [ -d data ] || tar -xf /secret/nodes.tar --strip-components 1 "log-${HOSTNAME##*-}/data"
               {{- end }}
               sed -i -e '1i metrics_address = "0.0.0.0:{{ $metricsPort }}"' -e '/^metrics_address/d' node.toml
+              {{- if $values.walStorage }}
+              sed -i '1i wal_dir = "/wal/log"' node.toml
+              {{- end }}
           volumeMounts:
             - { name: node, mountPath: /node }
             - { name: secret, mountPath: /secret }
@@ -85,7 +88,12 @@ spec:
           {{- include "tailfold.container" . | nindent 10 }}
           args: [{{ $role }}, --config, /node]
           resources: {{ toJson $values.resources }}
-          volumeMounts: [{ name: node, mountPath: /node }, { name: tmp, mountPath: /tmp }]
+          volumeMounts:
+            - { name: node, mountPath: /node }
+            - { name: tmp, mountPath: /tmp }
+            {{- if $values.walStorage }}
+            - { name: wal, mountPath: /wal }
+            {{- end }}
           {{- if $isLog }}
           envFrom: {{ toJson $values.envFrom }}
           {{- end }}
@@ -101,15 +109,10 @@ spec:
         - { name: secret, secret: { secretName: {{ $name }} } }
   {{- if $isLog }}
   volumeClaimTemplates:
-    - metadata:
-        name: node
-      spec:
-        accessModes: [ReadWriteOnce]
-        {{- with $values.storageClassName }}
-        storageClassName: {{ . }}
-        {{- end }}
-        resources:
-          requests: { storage: {{ $values.storage }} }
+    - {{- include "tailfold.claim" (list "node" $values.storage $values.storageClassName) | nindent 6 }}
+    {{- if $values.walStorage }}
+    - {{- include "tailfold.claim" (list "wal" $values.walStorage $values.walStorageClassName) | nindent 6 }}
+    {{- end }}
   {{- else }}
         - { name: node, emptyDir: {} }
   {{- end }}
