@@ -9,6 +9,7 @@ use std::collections::BTreeMap;
 
 use futures_util::future::join_all;
 use kafka_protocol::ResponseError;
+use parking_lot::{RwLock, RwLockReadGuard};
 use tailfold_client::Client;
 use tailfold_protocol::{
     NodeId, Role,
@@ -16,7 +17,7 @@ use tailfold_protocol::{
     shard::{ShardRequest, ShardResponse},
     version::FormatVersion,
 };
-use tokio::{sync::watch, time::sleep};
+use tokio::{sync::Notify, time::sleep};
 
 use crate::error::{ConnectionError, Refusal};
 
@@ -108,13 +109,32 @@ impl View {
     }
 }
 
-/// Publishes the [`View`] after every round.
+/// Publishes the [`View`] after every round. Tokio's `watch` would wake its receivers in a random
+/// order, which a simulation cannot reproduce.
 #[derive(Default)]
-pub(crate) struct Presence(watch::Sender<View>);
+pub(crate) struct Presence {
+    view: RwLock<View>,
+    round_ended: Notify,
+}
 
 impl Presence {
-    pub fn get_view(&self) -> watch::Ref<'_, View> {
-        self.0.borrow()
+    pub fn get_view(&self) -> RwLockReadGuard<'_, View> {
+        self.view.read()
+    }
+
+    fn update_view(&self, update: impl FnOnce(&mut View)) {
+        update(&mut self.view.write());
+        self.round_ended.notify_waiters();
+    }
+
+    async fn wait_until(&self, condition: impl Fn(&View) -> bool) {
+        loop {
+            let round_end = self.round_ended.notified();
+            if condition(&self.get_view()) {
+                return;
+            }
+            round_end.await;
+        }
     }
 
     /// Never returns.
@@ -125,7 +145,7 @@ impl Presence {
             let gateways = map.list_nodes(Role::Gateway).map(|(gateway, _)| gateway);
             let peers = Vec::from_iter(gateways.filter(|gateway| *gateway != node));
             if peers.is_empty() || map.active_version < FormatVersion::V3 {
-                self.0.send_replace(View::default());
+                self.update_view(|view| *view = View::default());
                 round_end.await;
                 continue;
             }
@@ -143,7 +163,7 @@ impl Presence {
                 });
             }
             let was_isolated = self.get_view().is_isolated();
-            self.0.send_modify(|view| view.record_round(&peers, &responses));
+            self.update_view(|view| view.record_round(&peers, &responses));
             let GatewayHeartbeat { unreachable_shard_count, is_isolated } =
                 self.get_view().create_heartbeat();
             if is_isolated && !was_isolated {
@@ -157,9 +177,9 @@ impl Presence {
 
     /// Resolves once a peer returns after this call. A client that lacks the peer's address could
     /// not move there when this gateway stops, and it requests metadata after a disconnection.
-    pub fn wait_for_return(&self) -> impl Future<Output = ()> + use<> {
-        let (mut receiver, count) = (self.0.subscribe(), self.get_view().return_count);
-        async move { drop(receiver.wait_for(|view| view.return_count > count).await) }
+    pub fn wait_for_return(&self) -> impl Future<Output = ()> {
+        let count = self.get_view().return_count;
+        self.wait_until(move |view| view.return_count > count)
     }
 
     pub fn refuse_if_isolated(&self, code: ResponseError) -> Result<(), Refusal> {
@@ -174,12 +194,10 @@ impl Presence {
         &self,
         work: impl Future<Output = Result<T, ConnectionError>>,
     ) -> Result<T, ConnectionError> {
-        let wait_for_isolation =
-            async { drop(self.0.subscribe().wait_for(View::is_isolated).await) };
         tokio::select! {
             biased;
             result = work => result,
-            () = wait_for_isolation => Err(ConnectionError::Isolated),
+            () = self.wait_until(View::is_isolated) => Err(ConnectionError::Isolated),
         }
     }
 
@@ -190,10 +208,10 @@ impl Presence {
         &self,
         work: impl Future<Output = Result<T, ConnectionError>>,
     ) -> Result<T, ConnectionError> {
-        let mut receiver = self.0.subscribe();
-        if receiver.borrow().is_isolated() {
-            let _ = receiver.changed().await;
-            if receiver.borrow().is_isolated() {
+        let round_end = self.round_ended.notified();
+        if self.get_view().is_isolated() {
+            round_end.await;
+            if self.get_view().is_isolated() {
                 return Err(ConnectionError::Isolated);
             }
         }

@@ -70,6 +70,7 @@ fn serves_kafka_clients_under_random_faults_and_reproduces_each_run() {
     for name in [
         "Kafka consumed records",
         "Kafka long batches",
+        "Kafka relocations",
         "Kafka offsets out of range",
         "Kafka acknowledged batches",
         "Kafka produce errors InvalidRecord",
