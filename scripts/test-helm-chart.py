@@ -273,7 +273,8 @@ def test_chart() -> None:
     manual = (REPOSITORY / "docs/containers.md").read_text()
     [installation] = re.findall(r"```sh\n(tailfold init .*?)```", manual, re.DOTALL)
     kubelet, stop = Kubelet(), Event()
-    kubelet.run_commands(installation)
+    chart = "packaging/helm/tailfold"
+    kubelet.run_commands(installation.replace(chart, f"{chart} --set log.walStorage=8Gi"))
     kubelet.run_commands(f"""
         tailfold deploy counter {REPOSITORY}/examples/modules/counter.wasm --cluster prod
         kubectl rollout restart statefulset/tf-gateway deployment/tf-agent
@@ -300,6 +301,8 @@ def test_chart() -> None:
     for pod in (pod for pod in kubelet.pods.values() if not pod.is_stopping):
         port = pod.metadata["annotations"]["prometheus.io/port"]
         assert "tailfold_" in (fetch_text(f"http://{pod.ip}:{port}/metrics") or ""), pod.name
+    wal_claims = {path.parts[0] for path in Path().glob("*-tf-log-*/**/*.wal")}
+    assert wal_claims == {f"wal-tf-log-{index}" for index in range(5)}, wal_claims
     assert list(Path().glob("pod*/tmp/tailfold-compiled-*/*.cwasm")), "no module was cached"
 
 
