@@ -48,6 +48,16 @@ and writes to the paused half forever.
 
 Backpressure reaches one hop. In a chain, the messages of a middle workload wait on the last receiver's disk.
 
+## Reverted fixes
+
+Release 0.2 queued a batch under its first record's application, which reordered a session with two applications. To put that
+back on commit 52b60bd, the line of `InputQueue::push` that takes the tenant of the session's queued batches was removed.
+
+| `tailfold-sim --first-seed 9000 --count 100` | Failed seeds with the fix | Without it | Result |
+|---|---|---|---|
+| `--variant transfers` | 0 | 42, such as 9000, 9001 and 9002 | `Linearizability`: "batch 35 of producer … overtook batch 34" |
+| `--variant plain` | 0 | 0 | It has one application |
+
 ## Wrong guesses
 
 - Holding an application's timers at its share of memory did not suffice while format version 2 is active. That version refuses

@@ -213,3 +213,16 @@ Each was diagnosed at the commit of its seed. A seed that passes on later code s
 
 **Open.** In `restored-payments` seed 72 at 8e2e75f, `status` reports a wait of 14.6 s for an input that has waited 16.1 s. The clocks had been
 set back, so the likely cause is a wait that is measured in the log's time, at half speed.
+
+### Review of those corrections
+
+A model that wrote none of them compared each with the check that it replaced.
+
+| Correction | Verdict |
+|---|---|
+| librdkafka's renumbering after another topic's error | **Too wide.** It exempted two thirds of the producers, even if one gateway had received every transmission of both records. It now requires transmissions to both gateways. `kafka` seeds 91,000,000 to 91,000,999 pass |
+| The wait for the subscribers | **Added up to 15 s to the 60 s for convergence.** It now follows that check |
+| The load ends after 3 s with a log tail of 2 KiB | Weaker, and kept. It marks a real limit: a learner does not catch up under load if the leader's tail is shorter than one transfer |
+| The wait for submitted changes | As strict: the 15 s for progress are measured before it |
+| `NoCommonTime` is accepted | As strict: another check requires a restore in every reported period |
+| Decoded workloads, the refused rollback, the first deployment, the clocks of new hosts, the 500 ms after a jump, the table of groups, convergence before a drain's faults | Each excludes only a state outside the promises or the fault model |

@@ -363,13 +363,15 @@ mod tests {
     #[test]
     fn tokens_of_all_applications_each_get_half_of_the_rest() {
         let limit = create_limit(0);
-        let permits = ["a", "b", "c"].map(|token| {
+        let acquire_all = |token: &str| {
             let requester = Requester { token: token.into(), ..Requester::default() };
             let acquire = || limit.create_permit(requester.clone()).try_acquire(1).ok();
             std::iter::from_fn(acquire).collect::<Vec<_>>()
-        });
-        assert_eq!(permits.each_ref().map(Vec::len), [50, 25, 12]);
-        assert_eq!(limit.config.throttles.lock().len(), 3);
+        };
+        let permits = ["a", "b", "c", "d", "e", "f", "g", "h"].map(acquire_all);
+        assert_eq!(permits.map(|permits| permits.len()), [50, 25, 12, 6, 3, 2, 1, 1]);
+        assert_eq!(limit.config.throttles.lock().len(), 8);
+        assert_eq!(acquire_all("h").len(), 50);
     }
 
     #[tokio::test]

@@ -125,10 +125,10 @@ fn run_round(simulation: &mut Simulation) -> Result<(), Violation> {
     simulation.require_progress()?;
     simulation.verify_histories()?;
     simulation.require_progress()?;
-    // A subscriber that is still behind would need the archive.
-    simulation.wait_for_subscribers()?;
     simulation.require_convergence()?;
     simulation.require_health()?;
+    // A subscriber that is still behind would need the archive.
+    simulation.wait_for_subscribers()?;
 
     simulation.stop_minority()?;
     simulation.set_archive_outage(true);

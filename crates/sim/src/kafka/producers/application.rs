@@ -260,6 +260,7 @@ impl Application {
                 created_at,
                 skipped_time,
                 is_acknowledged: false,
+                gateway_mask: 0,
                 had_unknown_outcome: false,
                 may_repeat: false,
             };
@@ -292,7 +293,7 @@ impl Application {
                 && producer.transport.prepare_send()
                 && let Some(attempt) = producer.rules.take_attempt(topic, now)
             {
-                self.exempt_late_retries(&attempt.records);
+                self.record_transmission(&attempt.records, producer.transport.leader);
                 let request = build_request(&self.ledger.lock(), &attempt);
                 producer.transport.send_attempt(attempt, request);
             }
@@ -309,12 +310,13 @@ impl Application {
         Ok(())
     }
 
-    fn exempt_late_retries(&self, ids: &[RecordId]) {
+    fn record_transmission(&self, ids: &[RecordId], gateway_index: usize) {
         let skipped_time = self.context.lock_state().skipped_time;
         let lifetime = self.context.client.get_cluster_map().retention.audit_horizon.max(DAY);
         for id in ids {
             let record = &mut self.ledger.lock().records[*id];
             let age = skipped_time - record.skipped_time + 10 * MINUTE;
+            record.gateway_mask |= 1 << gateway_index;
             record.may_repeat |= record.had_unknown_outcome && age >= lifetime;
         }
     }
@@ -367,9 +369,13 @@ impl Application {
                 ids.into_iter().for_each(|id| allow_repetition(&mut records[id]));
             }
             Report::RenumberedAfterError { records: ids, causes } => {
+                let Record { topic, gateway_mask, .. } = records[ids[0]];
+                // A gateway that received every transmission of both must have withheld the error.
+                let is_unrecognizable = |cause: &Record| {
+                    cause.topic != topic && (cause.gateway_mask | gateway_mask).count_ones() > 1
+                };
                 let has_two_connections = self.options.leader_change_probability > 0.0;
-                let topic = records[ids[0]].topic;
-                if has_two_connections && causes.iter().any(|id| records[*id].topic != topic) {
+                if has_two_connections && causes.iter().any(|id| is_unrecognizable(&records[*id])) {
                     ids.into_iter().for_each(|id| allow_repetition(&mut records[id]));
                 }
             }
