@@ -213,6 +213,11 @@ impl Archive for PrefixArchive {
         self.bucket.state.store.read_range(&format!("{}/{name}", self.prefix), range)
     }
 
+    fn read_entity_tag(&self, name: &str) -> io::Result<String> {
+        fail_if(self.bucket.lock_faults().is_down)?;
+        self.bucket.state.store.read_entity_tag(&format!("{}/{name}", self.prefix))
+    }
+
     fn delete_object(&self, name: &str) -> io::Result<()> {
         self.change_object(name, |store, name| store.delete_object(name))
     }

@@ -142,6 +142,31 @@ impl ObjectStoreArchive {
         }
     }
 
+    /// After a failure, one read at a time contacts the store and the others fail at once. Reads
+    /// therefore do not accumulate while the store is unresponsive.
+    fn wait_for_read<T>(
+        &self,
+        path: &Path,
+        size_bytes: u64,
+        read: impl Future<Output = object_store::Result<T>>,
+    ) -> io::Result<T> {
+        let failure = self.read_failure.lock().clone();
+        let start_probe = |cause| self.probe_lock.try_lock().ok_or(io::Error::other(cause));
+        let _probe_guard = failure.map(start_probe).transpose()?;
+
+        let timeout = READ_TIMEOUT + Duration::from_secs(size_bytes / MIN_READ_BYTES_PER_SECOND);
+        let result = match self.wait_for(async { Ok(tokio::time::timeout(timeout, read).await) })? {
+            Ok(Err(error @ object_store::Error::PermissionDenied { .. })) => {
+                Err(io::Error::new(self.classify_refusal(path)?, error))
+            }
+            Ok(result) => result.map_err(io::Error::from),
+            Err(_) => Err(io::Error::other(format!("a read timed out after {timeout:?}"))),
+        };
+        let error = result.as_ref().err().filter(|error| error.kind() != io::ErrorKind::NotFound);
+        *self.read_failure.lock() = error.map(io::Error::to_string);
+        result
+    }
+
     fn wait_for<T>(&self, request: impl Future<Output = object_store::Result<T>>) -> io::Result<T> {
         Ok(self.runtime.as_ref().expect("the archive is not being dropped").block_on(request)?)
     }
@@ -202,15 +227,8 @@ impl Archive for ObjectStoreArchive {
         self.put_conditionally(&path, update(content)?, mode)
     }
 
-    /// After a failure, one read at a time contacts the store and the others fail at once. Reads
-    /// therefore do not accumulate while the store is unresponsive.
     fn read_range(&self, name: &str, range: Range<u64>) -> io::Result<Bytes> {
-        let (path, failure) = (self.get_path(name)?, self.read_failure.lock().clone());
-        let start_probe = |cause| self.probe_lock.try_lock().ok_or(io::Error::other(cause));
-        let _probe_guard = failure.map(start_probe).transpose()?;
-
-        let transfer_s = (range.end - range.start) / MIN_READ_BYTES_PER_SECOND;
-        let timeout = READ_TIMEOUT + Duration::from_secs(transfer_s);
+        let path = self.get_path(name)?;
         let read = async {
             match self.store.get_range(&path, range.clone()).await {
                 // A range that starts after the end of a truncated object has no error of its own.
@@ -223,16 +241,13 @@ impl Archive for ObjectStoreArchive {
                 result => result,
             }
         };
-        let result = match self.wait_for(async { Ok(tokio::time::timeout(timeout, read).await) })? {
-            Ok(Err(error @ object_store::Error::PermissionDenied { .. })) => {
-                Err(io::Error::new(self.classify_refusal(&path)?, error))
-            }
-            Ok(result) => result.map_err(io::Error::from),
-            Err(_) => Err(io::Error::other(format!("a read timed out after {timeout:?}"))),
-        };
-        let error = result.as_ref().err().filter(|error| error.kind() != io::ErrorKind::NotFound);
-        *self.read_failure.lock() = error.map(io::Error::to_string);
-        result
+        self.wait_for_read(&path, range.end - range.start, read)
+    }
+
+    fn read_entity_tag(&self, name: &str) -> io::Result<String> {
+        let path = self.get_path(name)?;
+        let object = self.wait_for_read(&path, 0, self.store.head(&path))?;
+        object.e_tag.ok_or_else(|| io::Error::other("the store's response has no ETag"))
     }
 
     fn delete_object(&self, name: &str) -> io::Result<()> {
@@ -266,6 +281,8 @@ mod tests {
         let archive = ObjectStoreArchive::new(&config, "updates").unwrap();
         archive.create_object(MARKER_NAME, "marker".into()).unwrap();
         for (previous, next) in [(None, "first"), (Some("first".into()), "second")] {
+            let previous_tag = skip_missing(archive.read_entity_tag("index")).unwrap();
+            assert_eq!(previous_tag.is_some(), previous.is_some());
             let result = archive.update_object("index", &mut |stored| {
                 assert_eq!(stored, previous);
                 archive.update_object("index", &mut |_| Ok(next.into())).unwrap();
@@ -273,6 +290,8 @@ mod tests {
             });
             assert!(result.is_err());
             assert_eq!(archive.read_range("index", 0..100).unwrap(), next);
+            let [tag, repeated_tag] = [(); 2].map(|()| archive.read_entity_tag("index").unwrap());
+            assert!(tag == repeated_tag && Some(tag) != previous_tag);
         }
     }
 

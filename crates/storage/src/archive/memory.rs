@@ -1,7 +1,7 @@
 //! An in-memory archive with fault injection, for tests and the simulator.
 
 use std::{
-    collections::{BTreeMap, btree_map::Entry},
+    collections::{BTreeMap, BTreeSet, btree_map::Entry},
     io,
     ops::Range,
     sync::atomic::{AtomicBool, Ordering},
@@ -9,6 +9,7 @@ use std::{
 
 use bytes::Bytes;
 use parking_lot::Mutex;
+use xxhash_rust::xxh3::xxh3_128;
 
 use super::{Archive, ObjectUpdate};
 
@@ -16,11 +17,18 @@ use super::{Archive, ObjectUpdate};
 #[derive(Default)]
 pub struct MemoryArchive {
     pub objects: Mutex<BTreeMap<String, Bytes>>,
+    /// The objects whose content was read.
+    pub read_names: Mutex<BTreeSet<String>>,
     pub is_down: AtomicBool,
     pub is_corrupting: AtomicBool,
 }
 
 impl MemoryArchive {
+    fn get_content(&self, name: &str) -> io::Result<Bytes> {
+        self.check_availability()?;
+        Ok(self.objects.lock().get(name).cloned().ok_or(io::ErrorKind::NotFound)?)
+    }
+
     fn check_availability(&self) -> io::Result<()> {
         if self.is_down.load(Ordering::Relaxed) {
             Err(io::ErrorKind::ConnectionRefused.into())
@@ -69,11 +77,15 @@ impl Archive for MemoryArchive {
     }
 
     fn read_range(&self, name: &str, range: Range<u64>) -> io::Result<Bytes> {
-        self.check_availability()?;
-        let content = self.objects.lock().get(name).cloned().ok_or(io::ErrorKind::NotFound)?;
+        let content = self.get_content(name)?;
+        self.read_names.lock().insert(name.to_owned());
         let [start, end] =
             [range.start, range.end].map(|offset| content.len().min(offset as usize));
         Ok(content.slice(start..end))
+    }
+
+    fn read_entity_tag(&self, name: &str) -> io::Result<String> {
+        Ok(xxh3_128(&self.get_content(name)?).to_string())
     }
 
     fn delete_object(&self, name: &str) -> io::Result<()> {

@@ -3,7 +3,8 @@
 //! # Invariants
 //!
 //! - An object's name contains its content hash, so the replicas of a shard share one copy.
-//! - A replica deletes its local copy only after it has read the object back and compared its hash.
+//! - A replica deletes its local copy only after some replica has read the object's current version
+//!   back and compared its hash.
 //! - The archive's identity is verified before and after an upload, before a deletion, and before a
 //!   missing object counts as damage. A block that is read has its own checksum.
 //! - A stub keeps the segment's indexes, and every block of a workload's latest snapshot or of a
@@ -13,6 +14,7 @@ mod client;
 mod directory;
 mod identity;
 mod memory;
+mod receipts;
 mod s3;
 mod sources;
 
@@ -20,26 +22,24 @@ use std::{io, ops::Range, sync::Arc};
 
 use bytes::Bytes;
 use tailfold_protocol::{GroupId, archive::ArchiveConfig};
-use xxhash_rust::xxh3::Xxh3;
 
 pub use self::{
     client::ObjectStores,
     memory::MemoryArchive,
     sources::{SourceArchive, Sources},
 };
-pub(crate) use self::{identity::ArchiveIdentity, sources::SearchOrder};
+pub(crate) use self::{identity::ArchiveIdentity, receipts::ObjectVerifier, sources::SearchOrder};
 use crate::{
     StorageError,
     file::{
         BlockHandle, Directory, FileKind, FileVerifier, FileWriter, PIECE_SIZE_BYTES, ReadWindow,
-        StoredFile,
     },
     manifest::{ExpiredObject, Manifest},
     record::{Bound, Stream, Tails, get_tail},
     record_sources::RecordSources,
     segment::{
         Access, ArchivedObject, Segment, SegmentReader, Selection, SnapshotReferences, Stage,
-        StubMap, read_all_tails,
+        StubMap, list_tail_blocks, read_all_tails,
     },
 };
 
@@ -69,6 +69,10 @@ pub trait Archive: Send + Sync {
     /// Returns `range` of an object, or its existing part. Fails with `NotFound` if the object does
     /// not exist.
     fn read_range(&self, name: &str, range: Range<u64>) -> io::Result<Bytes>;
+
+    /// Returns a value that changes whenever an upload changes the object's content. Fails with
+    /// `NotFound` if the object does not exist.
+    fn read_entity_tag(&self, name: &str) -> io::Result<String>;
 
     /// Succeeds if the object does not exist.
     fn delete_object(&self, name: &str) -> io::Result<()>;
@@ -188,14 +192,15 @@ pub(crate) fn archive_segment(
 ) -> Result<Segment, StorageError> {
     let segment = &manifest.segments[index];
     let (file, name) = (&segment.file, segment.get_object_name());
+    let verifier = ObjectVerifier::new(archive, segment);
     let store_object = || {
-        if is_object_intact(archive, &name, file)? {
+        if verifier.verify_object()? {
             return Ok(());
         }
         let mut pieces =
             FileVerifier::read_pieces(file).map(|piece| piece.map_err(io::Error::other));
         archive.put_object(&name, &mut pieces)?;
-        let is_intact = is_object_intact(archive, &name, file)?;
+        let is_intact = verifier.verify_object()?;
         is_intact
             .then_some(())
             .ok_or_else(|| io::Error::other("the uploaded object differs from the file"))
@@ -220,19 +225,6 @@ pub(crate) fn archive_segment(
     Ok(Segment { file: stub, stage: Stage::Archived(object), ..segment.clone() })
 }
 
-fn is_object_intact(archive: &dyn Archive, name: &str, file: &StoredFile) -> io::Result<bool> {
-    let mut hasher = Xxh3::new();
-    for start in (0..file.size_bytes).step_by(OBJECT_PIECE_BYTES as usize) {
-        let end = file.size_bytes.min(start + OBJECT_PIECE_BYTES);
-        match archive.read_range(name, start..end) {
-            Ok(bytes) if bytes.len() as u64 == end - start => hasher.update(&bytes),
-            Err(error) if error.kind() != io::ErrorKind::NotFound => return Err(error),
-            _ => return Ok(false),
-        }
-    }
-    Ok(hasher.digest128() == file.hash)
-}
-
 /// Returns the blocks that the stub of `manifest.segments[index]` keeps, in file order.
 fn list_local_blocks(
     reader: &mut SegmentReader<'_>,
@@ -254,7 +246,8 @@ fn list_local_blocks(
         }
         handles.push(table.block_index);
     }
-    handles.extend(root.tail_pages.iter().chain([&reader.segment.root]));
+    handles.extend(list_tail_blocks(reader)?);
+    handles.push(reader.segment.root);
     Ok(handles)
 }
 

@@ -109,6 +109,10 @@ impl Archive for SourceArchive {
         }
     }
 
+    fn read_entity_tag(&self, name: &str) -> io::Result<String> {
+        self.archive.read_entity_tag(name)
+    }
+
     fn delete_object(&self, _: &str) -> io::Result<()> {
         Err(ErrorKind::ReadOnlyFilesystem.into())
     }

@@ -23,7 +23,9 @@ pub(crate) use reader::{Access, SegmentReader};
 pub(crate) use retention::{Selection, SnapshotReferences};
 use serde::{Deserialize, Serialize};
 use tailfold_protocol::{LogIndex, Timestamp};
-pub(crate) use tails::{SegmentTails, apply_tail_changes, read_all_tails, read_tails};
+pub(crate) use tails::{
+    SegmentTails, apply_tail_changes, list_tail_blocks, read_all_tails, read_tails,
+};
 pub(crate) use writer::{SegmentWriter, write_memtable};
 
 use crate::{

@@ -1,8 +1,8 @@
 //! The tails of each workload at the end of a segment.
 //!
-//! A mergeable segment lists only the workloads that changed in it, so that a flush costs nothing
-//! for the others. Their tails are those of the previous segment. Every other segment, and each
-//! one in format version 1, lists all workloads, which bounds that search.
+//! A flushed or mergeable segment lists only the workloads that changed in it, so that a flush costs
+//! nothing for the others. Their tails are those of the previous segment. A base, the result of a
+//! final merge and each segment in format version 1 list all workloads, which bounds that search.
 
 use std::collections::BTreeMap;
 
@@ -47,6 +47,17 @@ impl SegmentTails<'_> {
             }
         }
     }
+}
+
+/// Returns the blocks that hold a segment's tails, in file order.
+pub(crate) fn list_tail_blocks(
+    reader: &mut SegmentReader<'_>,
+) -> Result<Vec<BlockHandle>, StorageError> {
+    let Some(index) = reader.segment.changed_tails else {
+        return Ok(reader.read_root()?.tail_pages.clone());
+    };
+    let pages = reader.read_list::<ChangedPage>(&index)?;
+    Ok(pages.iter().map(|(_, handle)| *handle).chain([index]).collect())
 }
 
 /// Returns one workload's tails at the end of `segments`, which start the history.

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use tailfold_protocol::{LogIndex, version::FormatVersion};
 
-use super::policy::compute_window_end;
+use super::policy::select_flushed_stage;
 use crate::{
     Checkpoint, StorageError,
     file::{Directory, FileKind, FileWriter},
@@ -12,9 +12,7 @@ use crate::{
     manifest::{Blob, Manifest, Times},
     memtable::Memtable,
     record::Tails,
-    segment::{
-        Extent, Segment, SegmentTails, SegmentWriter, Stage, apply_tail_changes, write_memtable,
-    },
+    segment::{Extent, Segment, SegmentTails, SegmentWriter, apply_tail_changes, write_memtable},
     workloads::WorkloadRun,
 };
 
@@ -81,8 +79,9 @@ impl SealedMemtable {
                 sealed_at,
                 history_bytes,
             };
-            let window_end = compute_window_end(&directory.storage, &self.times);
-            let stage = Stage::Mergeable { level: 0, window_end };
+            let previous_time = previous.checkpoint.as_ref().map(|_| previous.times.shard_time);
+            let stage =
+                select_flushed_stage(&directory.storage, self.version, previous_time, &self.times);
             SegmentWriter::write_segment(directory, extent, stage, tails, |writer| {
                 write_memtable(writer, memtable, directory.storage.config.output_table_size_bytes)
             })

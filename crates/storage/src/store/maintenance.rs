@@ -13,7 +13,7 @@ use super::{
 };
 use crate::{
     StorageError,
-    archive::archive_segment,
+    archive::{ObjectVerifier, archive_segment},
     file::{Directory, StoredFile},
     keys::KeyRun,
     manifest::{ExpiredObject, Manifest},
@@ -22,7 +22,7 @@ use crate::{
 };
 
 const MAX_DELETED_OBJECT_COUNT: usize = 64;
-/// A follower uploads an overdue segment itself, because the leader's can differ from it.
+/// A follower verifies or uploads an overdue segment itself, because the leader's can differ from it.
 const FOLLOWER_UPLOAD_DELAY: Duration = Duration::from_secs(10 * 60);
 
 impl GroupStore {
@@ -145,7 +145,12 @@ impl GroupStore {
             self.is_uploader || age.saturating_sub(config.archive_after) >= FOLLOWER_UPLOAD_DELAY;
         let retry_delay = config.retry_delay;
         self.spawn_archive_job(Task::Archive, move || {
-            if !may_upload && !archive.has_object(&manifest.segments[index].get_object_name())? {
+            let segment = &manifest.segments[index];
+            let wrap_error =
+                |error| StorageError::new_unavailable(&segment.get_object_name(), error);
+            if !may_upload
+                && !ObjectVerifier::new(&*archive, segment).has_receipt().map_err(wrap_error)?
+            {
                 return Ok(Box::new(move |store| {
                     store.scheduler.delay_task(Task::Archive, retry_delay)
                 }));

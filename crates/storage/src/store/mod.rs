@@ -87,7 +87,7 @@ pub struct GroupStore {
     removal_queue: VecDeque<PathBuf>,
     scheduler: Scheduler,
     scrubber: Scrubber,
-    /// Whether this replica uploads a segment that is due for the archive and is not there.
+    /// Whether this replica verifies, and if necessary uploads, a segment that is due for the archive.
     is_uploader: bool,
 }
 

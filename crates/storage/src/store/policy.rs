@@ -5,7 +5,7 @@
 
 use std::ops::Range;
 
-use tailfold_protocol::Timestamp;
+use tailfold_protocol::{Timestamp, version::FormatVersion};
 
 use crate::{
     Storage, StoreConfig,
@@ -25,6 +25,10 @@ const MAX_FINAL_SIZE_FACTOR: u64 = 8;
 const KEY_MERGE_FAN_IN: usize = 4;
 const WORKLOAD_MERGE_FAN_IN: usize = 4;
 const MAX_TRIMMED_SEGMENT_COUNT: usize = 32;
+/// At most this many segments within the horizon are final without a merge.
+const MAX_UNMERGED_SEGMENT_COUNT: u32 = 64;
+/// A trim that is not overdue frees this many times the bytes of the base that it rewrites.
+const TRIM_SIZE_RATIO: u64 = 4;
 
 fn compute_window_micros(shard_time: Timestamp, retention_start: Timestamp) -> i64 {
     shard_time.0.saturating_sub(retention_start.0) / WINDOWS_PER_RETENTION_PERIOD
@@ -41,10 +45,24 @@ pub(super) fn compute_segment_window_micros(storage: &Storage, times: &Times) ->
     1 << micros.max(MIN_WINDOW_MICROS).ilog2()
 }
 
-/// Returns the end of the time window of a segment that is sealed at `times`.
-pub(super) fn compute_window_end(storage: &Storage, times: &Times) -> Timestamp {
+/// Returns the stage of a segment that is sealed at `times`, after a seal at `previous_time`.
+///
+/// Merges bound the number of segments. One that already spans a large part of the horizon needs none.
+pub(super) fn select_flushed_stage(
+    storage: &Storage,
+    version: FormatVersion,
+    previous_time: Option<Timestamp>,
+    times: &Times,
+) -> Stage {
+    let horizon = times.shard_time.duration_since(times.horizon_start);
+    let span = previous_time.map(|time| times.shard_time.duration_since(time));
+    // Release 0.2 would omit the tails of such a segment from its stub.
+    if version >= FormatVersion::V3 && span > Some(horizon / MAX_UNMERGED_SEGMENT_COUNT) {
+        return Stage::Final;
+    }
     let mask = compute_segment_window_micros(storage, times) - 1;
-    Timestamp((times.shard_time.0 | mask).saturating_add(1))
+    let window_end = Timestamp((times.shard_time.0 | mask).saturating_add(1));
+    Stage::Mergeable { level: 0, window_end }
 }
 
 /// Returns the size from which a merge that starts with `segment` is final. It grows with the
@@ -158,14 +176,16 @@ pub(super) fn select_trim<'a>(
     let prefix =
         &segments[..segments.iter().take(MAX_TRIMMED_SEGMENT_COUNT).take_while(is_expired).count()];
     let (base, expired) = prefix.split_at(usize::from(prefix.first()?.stage == Stage::Base));
-    // Each trim rewrites the base, so it waits for as many expired bytes, or for one window.
+    // Each trim rewrites the base, so it waits until it frees more, or until the oldest record is two
+    // windows overdue. That record follows the base, and its segment spans at most one window.
     let sum_bytes =
         |segments: &[Segment]| segments.iter().map(|segment| segment.raw_bytes).sum::<u64>();
-    let overdue_micros = times.horizon_start.0 - expired.first()?.extent.sealed_at.0;
+    let window_start = expired.first()?.extent.sealed_at.0 - window_micros;
+    let oldest_time = base.iter().map(|base| base.extent.sealed_at.0).fold(window_start, i64::max);
     let is_due = !can_defer
-        || sum_bytes(expired) >= sum_bytes(base)
+        || sum_bytes(expired) >= TRIM_SIZE_RATIO * sum_bytes(base)
         || prefix.len() == MAX_TRIMMED_SEGMENT_COUNT
-        || overdue_micros >= window_micros;
+        || times.horizon_start.0 - oldest_time >= 2 * window_micros;
     is_due.then_some(prefix)
 }
 

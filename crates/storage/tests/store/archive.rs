@@ -14,6 +14,7 @@ use tailfold_protocol::{
     archive::ArchiveConfig,
     machine::{Executor, JobClass},
     records::InputRecord,
+    version::FormatVersion,
 };
 use tailfold_storage::{
     ObjectStores, Query, ReadResult, Storage, StorageError, StoreConfig,
@@ -36,13 +37,71 @@ fn create_archived_history(horizon: Duration) -> (Model, Replica, Arc<MemoryArch
     (model, replica, archive)
 }
 
+fn list_segment_objects(archive: &MemoryArchive) -> Vec<String> {
+    archive.objects.lock().keys().filter(|name| !name.ends_with("/receipts")).cloned().collect()
+}
+
+fn create_follower(archive: &Arc<MemoryArchive>, model: &Model) -> Replica {
+    let mut follower = Replica::new(Some(archive.clone()));
+    follower.store.set_uploader(false);
+    follower.follow_log(model);
+    follower
+}
+
+#[test]
+fn a_follower_reads_back_no_object_that_has_a_receipt() {
+    let (model, leader, archive) = create_archived_history(LONG_HORIZON);
+    let names = list_segment_objects(&archive);
+    assert!(names.iter().all(|name| archive.read_names.lock().remove(name)));
+    let follower = create_follower(&archive, &model);
+    assert_eq!(follower.list_files("stub").len(), leader.list_files("stub").len());
+    assert!(names.iter().all(|name| !archive.read_names.lock().contains(name)));
+    check_replica(&follower, &model).unwrap();
+}
+
+#[test]
+fn a_follower_keeps_its_copy_of_a_changed_or_unverified_object_and_later_archives_it() {
+    for (suffix, is_deleted) in
+        [(".segment", false), (".segment", true), ("/receipts", false), ("/receipts", true)]
+    {
+        let (mut model, leader, archive) = create_archived_history(LONG_HORIZON);
+        archive.objects.lock().retain(|name, content| {
+            if name.ends_with(suffix) {
+                *content = content.iter().map(|byte| byte ^ 1).collect();
+            }
+            !(is_deleted && name.ends_with(suffix))
+        });
+        let mut follower = create_follower(&archive, &model);
+        assert_eq!(follower.list_files("stub"), [], "suffix={suffix}");
+        model.append_seal(Duration::from_secs(11 * 60));
+        follower.follow_log(&model);
+        assert!(follower.list_files("stub").len() >= leader.list_files("stub").len());
+        check_replica(&follower, &model).unwrap();
+    }
+}
+
+#[test]
+fn serves_takeovers_from_the_stubs_of_unmerged_segments() {
+    let archive = Arc::<MemoryArchive>::default();
+    let (mut model, mut replica) =
+        (Model::new(1, 300, SHORT_HORIZON), Replica::new(Some(archive.clone())));
+    model.version = FormatVersion::V3;
+    model.append_random_entries(500);
+    model.append_seal(Duration::ZERO);
+    replica.follow_log(&model);
+    assert!(replica.list_files("stub").len() > 3);
+    archive.is_down.store(true, Ordering::Relaxed);
+    replica.reopen().unwrap();
+    check_takeover(&replica, &model).unwrap();
+}
+
 #[test]
 fn stores_one_copy_for_all_replicas() {
     let (model, first, archive) = create_archived_history(LONG_HORIZON);
     let mut second = Replica::new(Some(archive.clone()));
     second.follow_log(&model);
-    assert_eq!(archive.objects.lock().len(), first.list_files("stub").len());
-    assert_eq!(archive.objects.lock().len(), second.list_files("stub").len());
+    assert_eq!(list_segment_objects(&archive).len(), first.list_files("stub").len());
+    assert_eq!(list_segment_objects(&archive).len(), second.list_files("stub").len());
     check_replica(&second, &model).unwrap();
 }
 
@@ -96,7 +155,7 @@ fn keeps_the_local_copy_until_the_object_is_verified() {
     archive.is_corrupting.store(true, Ordering::Relaxed);
     let (model, mut replica) =
         create_history(LONG_HORIZON, 500, Replica::new(Some(archive.clone())));
-    assert!(!archive.objects.lock().is_empty());
+    assert!(!list_segment_objects(&archive).is_empty());
     assert_eq!(replica.list_files("stub"), []);
 
     archive.is_corrupting.store(false, Ordering::Relaxed);
@@ -113,11 +172,11 @@ fn deletes_trimmed_objects_after_a_delay_and_repairs_a_replica_that_missed_them(
     model.append_seal(10 * SHORT_HORIZON);
     replica.follow_log(&model);
     assert_eq!(replica.list_files("stub"), []);
-    assert!(!archive.objects.lock().is_empty());
+    assert!(!list_segment_objects(&archive).is_empty());
 
     model.append_seal(SHORT_HORIZON);
     replica.follow_log(&model);
-    assert!(archive.objects.lock().is_empty());
+    assert!(list_segment_objects(&archive).is_empty());
     check_replica(&replica, &model).unwrap();
 
     lagging.follow_log(&model);
@@ -171,7 +230,7 @@ fn create_replicas_with_deleted_objects() -> (Model, Replica, [Replica; 2]) {
         untrimmed.iter_mut().for_each(|replica| replica.follow_log(&model));
         archive.is_down.store(false, Ordering::Relaxed);
     }
-    assert!(archive.objects.lock().is_empty());
+    assert!(list_segment_objects(&archive).is_empty());
     (model, trimmed, untrimmed)
 }
 

@@ -10,7 +10,9 @@ mod workloads;
 use std::{path::Path, sync::Arc, time::Duration};
 
 use rand::RngExt;
-use tailfold_protocol::{InputOffset, Timestamp, WorkloadIndex, records::InputRecord};
+use tailfold_protocol::{
+    InputOffset, Timestamp, WorkloadIndex, records::InputRecord, version::FormatVersion,
+};
 use tailfold_storage::{
     Query, ReadResult, Storage, StorageError, StoreConfig,
     fs::{FileSystem, WriteMode},
@@ -36,9 +38,10 @@ fn create_history(horizon: Duration, entry_count: usize, mut replica: Replica) -
     (model, replica)
 }
 
-fn run_random_schedule(seed: u64) {
+fn run_random_schedule(seed: u64, version: FormatVersion) {
     let horizon = if seed.is_multiple_of(3) { LONG_HORIZON } else { SHORT_HORIZON };
     let mut model = Model::new(seed, if seed.is_multiple_of(5) { 300 } else { 12 }, horizon);
+    model.version = version;
     model.activation_index = model.random.random_range(0..2500u64).saturating_sub(500);
     let archive = seed.is_multiple_of(2).then(Arc::<MemoryArchive>::default);
     let (mut replica, mut peer) = (Replica::new(archive.clone()), Replica::new(archive));
@@ -94,8 +97,10 @@ fn matches_model_across_crashes_and_transfers() {
     let seed_count =
         std::env::var("TAILFOLD_STORE_SEEDS").map_or(30, |count| count.parse().unwrap());
     for seed in 0..seed_count {
-        println!("seed={seed}");
-        run_random_schedule(seed);
+        for version in [FormatVersion::V2, FormatVersion::V3] {
+            println!("seed={seed}, version={version:?}");
+            run_random_schedule(seed, version);
+        }
     }
 }
 
@@ -109,6 +114,49 @@ fn writes_identical_segments_however_far_jobs_lag() {
     lagging.run_until_idle();
     assert_eq!(lagging.list_files("segment"), segment_files, "a segment differed and was replaced");
     assert_eq!(segment_files.len(), prompt.list_files("segment").len());
+}
+
+#[test]
+fn merges_only_segments_that_span_a_small_part_of_the_horizon() {
+    for (version, divisor, is_merged) in [
+        (FormatVersion::V3, 60, false),
+        (FormatVersion::V3, 70, true),
+        (FormatVersion::V2, 60, true),
+    ] {
+        let (mut model, mut replica) = (Model::new(1, 12, SHORT_HORIZON), Replica::new(None));
+        model.version = version;
+        model.append_seal(Duration::ZERO);
+        let end = model.time.saturating_add(SHORT_HORIZON / divisor);
+        model.append_random_entries(3);
+        model.append_seal(end.duration_since(model.time));
+        replica.apply_log(&model);
+        replica.store.flush_checkpoints().unwrap();
+        let flushed_files = replica.list_files("segment");
+        model.append_seal(SHORT_HORIZON / 2);
+        replica.follow_log(&model);
+        assert_eq!(replica.list_files("segment") != flushed_files, is_merged, "divisor={divisor}");
+        check_replica(&replica, &model).unwrap();
+    }
+}
+
+#[test]
+fn trims_each_output_within_a_quarter_of_the_horizon_after_it_expires() {
+    for version in [FormatVersion::V2, FormatVersion::V3] {
+        let (mut model, mut replica) = (Model::new(1, 300, SHORT_HORIZON), Replica::new(None));
+        model.version = version;
+        let mut output_counts = std::collections::BTreeMap::new();
+        for _ in 0..300 {
+            model.append_random_entries(10);
+            model.append_seal(Duration::ZERO);
+            replica.follow_log(&model);
+            output_counts.insert(model.time, model.sequences.len() as u64);
+            let deadline = model.get_horizon_start().saturating_sub(SHORT_HORIZON / 4);
+            let overdue_count =
+                output_counts.range(..deadline).next_back().map_or(0, |(_, count)| *count);
+            assert!(replica.store.get_first_output_sequence().0 >= overdue_count);
+        }
+        assert!(replica.store.get_first_output_sequence().0 > 0);
+    }
 }
 
 #[test]

@@ -84,8 +84,9 @@ enum Operation {
 pub struct Model {
     pub random: SmallRng,
     pub horizon: Duration,
-    /// The entry from which checkpoints have format version 2.
+    /// The entry from which checkpoints have `version` instead of format version 1.
     pub activation_index: u64,
+    pub version: FormatVersion,
     pub time: Timestamp,
     pub workloads: Vec<Workload>,
     /// The workload and offset of each output sequence.
@@ -101,6 +102,7 @@ impl Model {
             random: SmallRng::seed_from_u64(seed),
             horizon,
             activation_index: 0,
+            version: FormatVersion::V2,
             time: START_TIME,
             workloads: (0..workload_count).map(|_| Workload::default()).collect(),
             sequences: Vec::new(),
@@ -161,7 +163,7 @@ impl Model {
         let get_workload = |index: usize| (WorkloadIndex(index as u32), &self.workloads[index]);
         let mut is_seal_entry = false;
         if index >= self.activation_index {
-            store.activate_version(FormatVersion::V2);
+            store.activate_version(self.version);
         }
         for operation in operations {
             match *operation {
