@@ -302,10 +302,20 @@ mod tests {
     use super::*;
     use crate::Check;
 
+    fn has_restorable_periods(simulation: &mut Simulation) -> bool {
+        let backup = simulation.fetch_observations().unwrap().backup;
+        (backup.iter().flatten())
+            .any(|backup| backup.groups.values().all(|group| group.restorable_period.is_some()))
+    }
+
     fn run_with_defect(cause: Cause, distort_observations: fn(&mut Observations)) -> String {
         let seed = Cause::ALL.iter().position(|other| *other == cause).unwrap() as u64;
-        let scenario = Scenario { distort_observations, ..Scenario::start(seed).unwrap() };
-        let violation = scenario.run().err().expect("the defect is detected");
+        let mut scenario = Scenario { distort_observations, ..Scenario::start(seed).unwrap() };
+        // A leader that knows of no backup reports an unbounded age, also after a distortion.
+        while cause == Cause::ArchiveOutage && !has_restorable_periods(&mut scenario.simulation) {
+            scenario.simulation.run_for(POLL_INTERVAL).unwrap();
+        }
+        let violation = scenario.run().err().unwrap_or_else(|| panic!("undetected: {cause:?}"));
         assert_eq!(violation.check, Check::Health, "{cause:?}: {violation}");
         violation.detail
     }
