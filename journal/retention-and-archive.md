@@ -41,14 +41,20 @@ The model-based tests passed on their first run, so bugs were planted to see tha
 | Block checksums are ignored | The flipped-bit test |
 | A trim waits for merges | At first nothing, as the test's disk was not full enough. Now that test |
 
-## Fewer read-backs: designs that were not built
+## Fewer read-backs
 
-Each replica reads an object back before it deletes its file, and the backup's scrub reads it again. Sharing one
-read-back would reduce those four reads to two with three replicas, and six to two with five. Nothing below was measured.
+Each replica read an object back before it deleted its file. Now the leader does, and leaves a receipt. The backup's scrub
+still reads objects at its fixed rate. Only the chosen design was built.
 
-| Design | Why not |
+| Design | Verdict |
 |---|---|
 | Followers check only that the object exists and has the right size | They would delete their copies of a corrupt upload before the uploader has read it |
 | The first replica to verify an object stores a receipt beside it | Any replica can overwrite the object. If a second, corrupt upload ends after the receipt, the remaining replicas delete the last intact copies |
-| A receipt that names the verified entity tag | Safe on S3, and the most promising. It adds a kind of object, which trims and the backup's expiry must both delete, and which a leader of 0.2 never writes. A file's tag does not reveal damage, so directories gain nothing |
+| A receipt object for each segment, with the verified entity tag | Safe, but trims must delete it too |
+| **One object for each shard, with the hashes of the last 256 verified names and tags** | Nothing is deleted, and it needs no conditional write or checksum: a lost or damaged receipt only causes a read-back |
 | The store's own checksums | The manifest has only XXH3, so each replica would compute a second checksum from its file, part by part. Stores without them need the read-back anyway |
+
+A tag does not reveal damage at rest. Before, a follower that archived later than the leader would have repaired damage from
+that interval, which is normally about a second. Under a leader of 0.2, followers archive 10 minutes late.
+
+Failover is unchanged: a new leader verifies what has no receipt, in a background job.
