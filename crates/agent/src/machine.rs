@@ -25,6 +25,9 @@ use crate::{
 
 /// Bounds the workloads that one poll takes from the queues of the guest pool.
 const MAX_GRANTS_PER_POLL: usize = 256;
+/// One shard's live or bulk workloads get this fraction of their application's budget in a poll. The
+/// next poll starts with the first shard that got none.
+const QUEUE_BUDGET_DIVISOR: u64 = 2;
 /// An application is saturated after more than one of its workloads has lagged for this long. A
 /// single hot workload therefore never delays the appends of its neighbours.
 const SATURATION_DELAY: Duration = Duration::from_millis(50);
@@ -269,8 +272,7 @@ impl StateMachine for Agent {
 
     fn poll(&mut self, now: Now, network: &mut dyn Network) -> Option<MonotonicTime> {
         let now = now.monotonic;
-        let budget_ns =
-            self.host.loop_time.begin_phase(Phase::Poll) / self.shards.len().max(2) as u64;
+        let budget_ns = self.host.loop_time.begin_phase(Phase::Poll) / QUEUE_BUDGET_DIVISOR;
         self.collect_jobs(now, network);
         self.host.memory.update_limit(now);
         let mut deadline = self.grant_threads(now, network).then_some(now);
@@ -288,7 +290,7 @@ impl StateMachine for Agent {
                 }
                 shard.port.report.is_saturated = !saturated_apps.is_empty();
                 shard.port.report.saturated_apps.clone_from(&saturated_apps);
-                deadline = select_earliest(deadline, shard.poll(environment, budget_ns.max(1)));
+                deadline = select_earliest(deadline, shard.poll(environment, budget_ns));
                 first_skipped = first_skipped.or(shard.has_skipped_work().then_some(*id));
             }
         }

@@ -3,6 +3,8 @@
 //! An input is first tried on the event loop with a small gas allowance, if possible as it arrives.
 //! If it exhausts that, it is rolled back and repeated in a job with a larger allowance, and then in
 //! one with the deployment's limit. A guest cannot read its gas, so each attempt has the same result.
+//!
+//! Inputs that the event loop had no time for on arrival also run in a job, if a thread is free.
 
 use std::{collections::VecDeque, time::Duration};
 
@@ -20,6 +22,8 @@ use crate::{
 const INLINE_QUANTUM_NS: u64 = 500_000;
 const JOB_QUANTUM_NS: u64 = 10_000_000;
 const JOB_GAS_ALLOWANCE: u64 = JOB_QUANTUM_NS / 1000 * GAS_PER_US;
+/// The CPU time of a hand-off to another thread and back, with both wake-ups.
+const JOB_OVERHEAD_NS: u64 = 40_000;
 /// How long a workload stays off the event loop after an expensive input.
 const HEAVY_DURATION: Duration = Duration::from_secs(1);
 /// One workload buffers at most this fraction of its application's inputs in the shard.
@@ -166,7 +170,10 @@ impl Slot {
         let (budget_ns, gas_allowance) = (INLINE_QUANTUM_NS, self.get_inline_gas(scope));
         let mut task = FoldTask { run, migrations, limit, budget_ns, gas_allowance };
         // A migration has no allowance, because its gas limit grows with the state.
-        if scope.now < self.heavy_until || !task.migrations.is_empty() {
+        if scope.now < self.heavy_until
+            || !task.migrations.is_empty()
+            || (self.is_worth_job && self.can_start_job(scope, Tier::Short, JOB_GROWTH_BYTES))
+        {
             self.fold_in_job(scope, task);
             return WakeCondition::Event;
         }
@@ -242,6 +249,7 @@ impl Slot {
         match result {
             Ok(cost) => {
                 scope.host.input_count += cost.input_count;
+                self.is_worth_job = cost.max_input_ns >= JOB_OVERHEAD_NS;
                 self.record_utilization(scope, &cost);
                 // An input that takes long has a thread of its own, so a move would gain nothing.
                 if cost.max_input_ns <= JOB_QUANTUM_NS {

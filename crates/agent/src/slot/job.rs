@@ -13,6 +13,19 @@ use crate::{
 };
 
 impl Slot {
+    fn build_job_request(&self, tier: Tier, credit_bytes: usize) -> JobRequest {
+        let (is_new, priority) = (self.committed.offset == InputOffset(0), self.get_priority());
+        JobRequest { flow: FlowKey { tier, app: self.app, is_new, priority }, credit_bytes }
+    }
+
+    pub(super) fn can_start_job(&self, scope: &Scope<'_>, tier: Tier, credit_bytes: usize) -> bool {
+        scope.host.guest_pool.can_start_job(
+            self.build_job_request(tier, credit_bytes),
+            (scope.port.shard, self.index),
+            scope.host.memory.get_free_bytes(),
+        )
+    }
+
     /// Admits a call of [`Self::spawn_job`] that allocates about `credit_bytes`. After `None`, the
     /// pool runs the slot later.
     pub(super) fn request_job(
@@ -21,14 +34,10 @@ impl Slot {
         tier: Tier,
         credit_bytes: usize,
     ) -> Option<JobRequest> {
-        let (is_new, priority) = (self.committed.offset == InputOffset(0), self.get_priority());
-        let flow = FlowKey { tier, app: self.app, is_new, priority };
-        let (request, address) =
-            (JobRequest { flow, credit_bytes }, (scope.port.shard, self.index));
-        let (pool, free_bytes) = (&mut scope.host.guest_pool, scope.host.memory.get_free_bytes());
-        let can_start = pool.can_start_job(request, address, free_bytes);
-        if !can_start && self.flags.insert(Queue::Thread(tier), priority) {
-            pool.add_waiter(scope.now, request, address);
+        let request = self.build_job_request(tier, credit_bytes);
+        let can_start = self.can_start_job(scope, tier, credit_bytes);
+        if !can_start && self.flags.insert(Queue::Thread(tier), request.flow.priority) {
+            scope.host.guest_pool.add_waiter(scope.now, request, (scope.port.shard, self.index));
         }
         can_start.then_some(request)
     }

@@ -89,6 +89,8 @@ pub struct Slot {
     has_requested_standby: bool,
     /// Whether the last folded inputs were within the event loop's allowance.
     has_cheap_inputs: bool,
+    /// Whether the last folded inputs took longer than the start of a job.
+    is_worth_job: bool,
     /// Whether the next input has exhausted the allowance of a job.
     is_next_input_long: bool,
     /// Whether a step has committed since the instance was created.
@@ -153,6 +155,7 @@ impl Slot {
             accounted_result_bytes: 0,
             footprint: Footprint::default(),
             has_cheap_inputs: false,
+            is_worth_job: false,
             is_next_input_long: false,
             has_committed: false,
             snapshot: SnapshotState::default(),
