@@ -131,8 +131,11 @@ impl Slot {
             }
             Some(_) => is_surplus && self.is_idle(),
         };
+        // The next input would wait for the restore that the standby is there to avoid.
+        let is_slow_to_restore = (self.get_instance())
+            .is_some_and(|instance| instance.schedule.is_slow_to_restore(&scope.host.config));
         let is_evicted = match self.is_idle() {
-            true => is_surplus || idle_duration >= idle_timeout,
+            true => is_surplus || (idle_duration >= idle_timeout && !is_slow_to_restore),
             false => is_surplus && is_forced && self.has_committed && self.get_instance().is_some(),
         };
         if is_removed {
