@@ -74,6 +74,8 @@ pub async fn run_load(
     for plan in app_plans {
         apps.push(Application { id: plan.deploy_version(&client, 0).await?, plan });
     }
+    // A client dials a lane at its first request, and an idle producer is already connected.
+    try_join_all(producers.iter().map(|client| client.describe_application(apps[0].id))).await?;
     let readers = Readers { client, apps: apps.into(), verifier, clock: RunClock::start() };
 
     let mut tasks = JoinSet::new();
