@@ -8,7 +8,7 @@
 use std::{collections::BTreeMap, time::Duration};
 
 use parking_lot::Mutex;
-use tailfold_protocol::{MonotonicTime, throttle::THROTTLE_REPORT_DURATION};
+use tailfold_protocol::{AppId, MonotonicTime, throttle::THROTTLE_REPORT_DURATION};
 
 use crate::{IsolationConfig, Tenant, WorkClass, WorkSize};
 
@@ -105,6 +105,18 @@ impl Shares {
         }
     }
 
+    /// Returns the application that has recently written more than all others, if there are others.
+    pub fn find_dominant_writer(&self) -> Option<AppId> {
+        let mut loads = BTreeMap::<_, u64>::new();
+        for (tenant, state) in self.state.lock().tenants.iter() {
+            if tenant.class.is_write() {
+                *loads.entry(tenant.app).or_default() += state.load;
+            }
+        }
+        let total_load: u64 = loads.values().sum();
+        *loads.iter().find(|(_, load)| loads.len() > 1 && **load > total_load / 2)?.0
+    }
+
     /// Reports a delay or a refusal that has another cause than the rate limit.
     pub fn record_throttle(&self, now: MonotonicTime, tenant: Tenant) {
         let mut state = self.state.lock();
@@ -166,7 +178,7 @@ impl State {
 
 #[cfg(test)]
 pub(crate) mod tests {
-    use tailfold_protocol::{AppId, Digest};
+    use tailfold_protocol::Digest;
 
     use super::*;
 
@@ -204,6 +216,18 @@ pub(crate) mod tests {
         let (shares, heavy) = (Shares::new(&IsolationConfig::default()), [create_tenant(0, 0)]);
         assert_eq!(measure_rates(&shares, &heavy, None), [1000]);
         assert_eq!(shares.list_throttled_tenants(MonotonicTime(3_000_000)), []);
+    }
+
+    #[test]
+    fn finds_a_dominant_writer_only_beside_another_application() {
+        let (shares, heavy) = (Shares::new(&IsolationConfig::default()), create_tenant(1, 0));
+        let reader = Tenant { class: WorkClass::Queries, ..create_tenant(2, 0) };
+        measure_rates(&shares, &[heavy, reader], None);
+        assert_eq!(shares.find_dominant_writer(), None);
+        shares.reserve_work(MonotonicTime(3_000_000), create_tenant(0, 0), WorkSize::new(128, 1));
+        assert_eq!(shares.find_dominant_writer(), heavy.app);
+        shares.reserve_work(MonotonicTime(6_000_000), create_tenant(0, 0), WorkSize::new(128, 1));
+        assert_eq!(shares.find_dominant_writer(), Some(AppId(0)));
     }
 
     #[test]

@@ -31,6 +31,12 @@ pub enum WorkClass {
     Queries,
 }
 
+impl WorkClass {
+    pub(crate) fn is_write(self) -> bool {
+        self < Self::LiveOutputs
+    }
+}
+
 /// The owner of some work.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub struct Tenant {
@@ -99,7 +105,7 @@ impl WorkSize {
     /// Returns the part of the cost that stands for the disks' bandwidth, which does not grow while
     /// the competitors are idle.
     pub(crate) fn get_disk_cost(self, class: WorkClass) -> u64 {
-        if class < WorkClass::LiveOutputs { Self::from_read(self.size_bytes).cost } else { 0 }
+        if class.is_write() { Self::from_read(self.size_bytes).cost } else { 0 }
     }
 }
 

@@ -253,8 +253,18 @@ impl Leader {
         let Self { isolation, dispatcher, relay, proposals, .. } = self;
         let (now, is_disk_full) =
             (context.now.monotonic, context.consensus.find_full_disk().is_some());
-        let credit =
-            &Credit { now, state, isolation, dispatcher, relay, is_store_full, is_disk_full };
+        let dominant_writer =
+            store.is_nearly_backlogged().then(|| isolation.shares.find_dominant_writer()).flatten();
+        let credit = &Credit {
+            now,
+            state,
+            isolation,
+            dispatcher,
+            relay,
+            is_store_full,
+            dominant_writer,
+            is_disk_full,
+        };
         let timer_deadline = self.timer_scheduler.poll(context, credit, proposals);
         select_earliest(timer_deadline, proposals.propose_entry(context, store, credit))
     }

@@ -104,6 +104,8 @@ pub(crate) struct Credit<'a> {
     pub relay: &'a Relay,
     /// Whether the store is behind its flushes.
     pub is_store_full: bool,
+    /// The application that waits while the store is nearly full, so that the others need not.
+    pub dominant_writer: Option<AppId>,
     /// An append is then refused on arrival.
     pub is_disk_full: bool,
 }
@@ -115,6 +117,7 @@ impl Credit<'_> {
         let has_credit =
             || self.dispatcher.get_backlog(app).credit.is_none_or(|count| unapplied_count < count);
         !self.is_store_full
+            && self.dominant_writer != Some(app)
             && (tenant.class == WorkClass::Appends || !self.is_disk_full)
             && (tenant.class == WorkClass::Messages || has_credit())
     }

@@ -291,6 +291,11 @@ impl GroupStore {
         !self.sealed.is_empty()
     }
 
+    /// Returns whether the next seal would make the store backlogged.
+    pub fn is_nearly_backlogged(&self) -> bool {
+        self.sealed.len() + 1 >= MAX_SEALED_COUNT
+    }
+
     /// Returns whether too many sealed memtables wait for the disk. Refuse new inputs while true.
     pub fn is_backlogged(&self) -> bool {
         self.sealed.len() >= MAX_SEALED_COUNT
