@@ -67,7 +67,7 @@ pub struct Isolation {
     pub memory: MemoryBudget,
     /// For workloads, timers and Kafka producers.
     pub tables: MemoryShares,
-    /// For outboxes, the results in sessions, and the inputs and steps that wait for an entry.
+    /// For outboxes, sessions, consumer groups, and the inputs and steps that wait for an entry.
     pub buffers: MemoryShares,
 }
 

@@ -1,5 +1,6 @@
 //! The checks that a leader makes before it accepts a request.
 
+use tailfold_flow_control::Isolation;
 use tailfold_protocol::{
     AppId, DeploymentId, Error, Role, Timestamp,
     access::{Action, Scope},
@@ -188,6 +189,24 @@ fn select_action(query: &WorkloadQuery) -> Action {
 fn check_kafka_access(session: &Session) -> Result<(), Error> {
     if session.peer.role != Role::Gateway {
         return Err(Error::PermissionDenied("only gateways send Kafka requests".into()));
+    }
+    Ok(())
+}
+
+/// An update that does not enlarge its consumer group needs no credit, so consumers keep committing.
+pub fn check_group_growth(
+    isolation: &Isolation,
+    state: &ShardState,
+    command: &KafkaCommand,
+) -> Result<(), Error> {
+    if let KafkaCommand::UpdateGroup { group, update, .. } = command
+        && let Some((app, size_bytes)) = state.kafka.groups.find_growing_owner(group, update)
+        && !isolation.has_buffer_credit(app, size_bytes)
+    {
+        return Err(Error::QuotaExceeded(format!(
+            "the consumer groups of application id {app} have {size_bytes} bytes in the shard, and \
+             fill its share of the log node's memory; delete unused ones"
+        )));
     }
     Ok(())
 }

@@ -216,7 +216,8 @@ impl Service for Shard {
         update_charges(&mut self.table_charges, || state.list_table_sizes());
         update_charges(&mut self.buffer_charges, || {
             let queued = leader.iter().flat_map(Leader::list_queued_sizes);
-            state.channels.outbox.list_sizes().chain(state.producers.list_sizes()).chain(queued)
+            let stored = state.producers.list_sizes().chain(state.kafka.groups.list_sizes());
+            state.channels.outbox.list_sizes().chain(stored).chain(queued)
         });
         let shared_bytes =
             self.store.get_buffered_bytes() + leader.as_ref().map_or(0, Leader::get_size_bytes);

@@ -15,7 +15,7 @@ use tailfold_storage::GroupStore;
 
 use super::Leader;
 use crate::{
-    admission::check_request,
+    admission::{check_group_growth, check_request},
     answers::{Answer, select_answer},
     reads::PendingRead,
 };
@@ -49,6 +49,7 @@ impl Leader {
                     {
                         owner.take_if(|_| state.active_version < FormatVersion::V3);
                     }
+                    check_group_growth(&self.isolation, state, &other)?;
                     self.proposals.push_kafka_command(other, requester)
                 }
             },

@@ -4,10 +4,13 @@
 
 use std::{collections::BTreeMap, time::Duration};
 
-use serde::{Deserialize, Serialize};
+use serde::{Deserialize, Serialize, Serializer};
 use tailfold_protocol::{
     AppId, Error, NodeId, Timestamp,
-    kafka::{COORDINATOR_LEASE, GroupKey, GroupSummary, GroupUpdate, KafkaResponse, StoredGroup},
+    kafka::{
+        COORDINATOR_LEASE, CommittedOffset, GroupGeneration, GroupKey, GroupSummary, GroupUpdate,
+        KafkaResponse, StoredGroup,
+    },
 };
 
 const MAX_GROUP_COUNT: usize = 2048;
@@ -16,13 +19,72 @@ const OWNED_COUNT_PER_FREE_COUNT: usize = 8;
 /// Offsets are kept for the audit horizon after the group's last use, and at least this long.
 const MIN_OFFSET_LIFETIME: Duration = Duration::from_secs(7 * 24 * 60 * 60);
 const LIFETIME_WITHOUT_OFFSETS: Duration = Duration::from_secs(10 * 60);
+/// The memory of a member or an offset, without its strings.
+const ENTRY_BYTES: usize = 96;
 
-#[derive(Debug, Default, Serialize, Deserialize)]
-pub struct Groups(BTreeMap<GroupKey, StoredGroup>);
+fn measure_generation(generation: &GroupGeneration) -> usize {
+    let members = generation.members.iter().map(|(id, _)| ENTRY_BYTES + id.len());
+    let assignments = generation.assignments.iter().flat_map(|assignments| &assignments.members);
+    members.chain(assignments.map(|(client_id, bytes)| client_id.len() + bytes.len())).sum()
+}
+
+fn measure_offset(offset: &CommittedOffset) -> usize {
+    ENTRY_BYTES + offset.metadata.len()
+}
+
+fn measure_group(group: &StoredGroup) -> usize {
+    measure_generation(&group.generation)
+        + group.offsets.values().map(measure_offset).sum::<usize>()
+}
+
+#[derive(Debug, Default, Deserialize)]
+#[serde(from = "BTreeMap<GroupKey, StoredGroup>")]
+pub struct Groups {
+    groups: BTreeMap<GroupKey, StoredGroup>,
+    /// The size of each owner's members and offsets. It is not stored.
+    owned_bytes: BTreeMap<Option<AppId>, usize>,
+}
+
+impl From<BTreeMap<GroupKey, StoredGroup>> for Groups {
+    fn from(groups: BTreeMap<GroupKey, StoredGroup>) -> Self {
+        let mut owned_bytes = BTreeMap::new();
+        for group in groups.values() {
+            *owned_bytes.entry(group.owner).or_default() += measure_group(group);
+        }
+        Self { groups, owned_bytes }
+    }
+}
+
+impl Serialize for Groups {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        self.groups.serialize(serializer)
+    }
+}
 
 impl Groups {
+    /// Omits the groups of tokens that are not limited to one application.
+    pub fn list_sizes(&self) -> impl Iterator<Item = (AppId, usize)> {
+        self.owned_bytes.iter().filter_map(|(owner, size_bytes)| Some(((*owner)?, *size_bytes)))
+    }
+
+    /// Returns the group's owner and the size of all its groups, if `update` enlarges the group.
+    pub fn find_growing_owner(
+        &self,
+        key: &GroupKey,
+        update: &GroupUpdate,
+    ) -> Option<(AppId, usize)> {
+        let group = self.groups.get(key)?;
+        let is_growth = (update.generation.as_ref())
+            .is_some_and(|next| measure_generation(next) > measure_generation(&group.generation))
+            || update.offsets.iter().any(|(partition, offset)| {
+                Some(measure_offset(offset)) > group.offsets.get(partition).map(measure_offset)
+            });
+        let owned_bytes = self.owned_bytes.get(&group.owner).copied().unwrap_or(0);
+        is_growth.then_some((group.owner?, owned_bytes))
+    }
+
     pub fn is_empty(&self) -> bool {
-        self.0.is_empty()
+        self.groups.is_empty()
     }
 
     /// Makes `candidate` the coordinator unless another gateway holds the lease.
@@ -32,9 +94,10 @@ impl Groups {
         candidate: NodeId,
         time: Timestamp,
     ) -> Result<&mut StoredGroup, Error> {
-        if !self.0.contains_key(&key) {
-            let count = self.0.len();
-            let owned = self.0.values().filter(|group| owner.is_some() && group.owner == owner);
+        if !self.groups.contains_key(&key) {
+            let count = self.groups.len();
+            let owned =
+                self.groups.values().filter(|group| owner.is_some() && group.owner == owner);
             let owned_count = owned.count();
             if owned_count >= MAX_GROUP_COUNT.saturating_sub(count) * OWNED_COUNT_PER_FREE_COUNT {
                 return Err(Error::QuotaExceeded(format!(
@@ -43,7 +106,7 @@ impl Groups {
                 )));
             }
         }
-        let group = self.0.entry(key).or_insert_with(|| StoredGroup {
+        let group = self.groups.entry(key).or_insert_with(|| StoredGroup {
             coordinator: candidate,
             renewed_at: time,
             revision: 0,
@@ -80,12 +143,14 @@ impl Groups {
         update: GroupUpdate,
         time: Timestamp,
     ) -> KafkaResponse {
-        let Some(group) = (self.0.get_mut(key))
+        let Some(group) = (self.groups.get_mut(key))
             .filter(|group| group.coordinator == coordinator && group.revision <= revision)
         else {
             return KafkaResponse::Fenced;
         };
         (group.revision, group.renewed_at) = (revision, time);
+        let owned_bytes = self.owned_bytes.entry(group.owner).or_default();
+        *owned_bytes -= measure_group(group);
         if let Some(generation) = update.generation {
             group.generation = generation;
         }
@@ -93,11 +158,12 @@ impl Groups {
             group.offsets.clear();
         }
         group.offsets.extend(update.offsets);
+        *owned_bytes += measure_group(group);
         KafkaResponse::Done
     }
 
     pub fn list_groups(&self, key_prefix: &str) -> Vec<GroupSummary> {
-        let groups = self.0.iter().filter(|(key, group)| {
+        let groups = self.groups.iter().filter(|(key, group)| {
             key.key_prefix == key_prefix
                 && !(group.offsets.is_empty() && group.generation.members.is_empty())
         });
@@ -111,10 +177,11 @@ impl Groups {
 
     pub fn expire_groups(&mut self, time: Timestamp, audit_horizon: Duration) {
         let offset_lifetime = audit_horizon.max(MIN_OFFSET_LIFETIME);
-        self.0.retain(|_, group| {
+        self.groups.retain(|_, group| {
             time.duration_since(group.renewed_at)
                 < if group.offsets.is_empty() { LIFETIME_WITHOUT_OFFSETS } else { offset_lifetime }
         });
+        *self = std::mem::take(&mut self.groups).into();
     }
 }
 
@@ -138,6 +205,30 @@ mod tests {
             (0..MAX_GROUP_COUNT).take_while(claim_group).count()
         });
         assert_eq!(counts, [1821, 202, 25]);
+    }
+
+    #[test]
+    fn charges_offsets_to_the_owner_until_the_group_expires() {
+        let key = GroupKey { key_prefix: String::new(), name: "billing".into() };
+        let (app, node, mut groups) = (AppId(3), NodeId::new(Role::Gateway, 0), Groups::default());
+        let create_update = |metadata: &str| {
+            let offset = CommittedOffset { offset: 7, metadata: metadata.into() };
+            GroupUpdate {
+                offsets: [((app, Default::default()), offset)].into(),
+                ..Default::default()
+            }
+        };
+        groups.claim_group((key.clone(), Some(app)), node, Timestamp(0)).unwrap();
+        for metadata in ["longer", "four"] {
+            groups.update_group(&key, (node, 1), create_update(metadata), Timestamp(0));
+        }
+        let expected = (app, ENTRY_BYTES + 4);
+        assert_eq!(groups.find_growing_owner(&key, &create_update("five!")), Some(expected));
+        assert_eq!(groups.find_growing_owner(&key, &create_update("same")), None);
+        groups.expire_groups(Timestamp(1), Duration::ZERO);
+        assert_eq!(Vec::from_iter(groups.list_sizes()), [expected]);
+        groups.expire_groups(Timestamp(0).saturating_add(MIN_OFFSET_LIFETIME), Duration::ZERO);
+        assert_eq!(groups.list_sizes().count(), 0);
     }
 
     #[test]
