@@ -93,22 +93,21 @@ impl AgentQueue {
         if self.get_size_bytes() == 0 {
             return false;
         }
-        let (now, shares, limits) =
-            (credit.now, &credit.isolation.shares, credit.find_step_limits());
+        let (now, shares) = (credit.now, &credit.isolation.shares);
         self.divide_arrivals(credit.state);
-        let admission = (credit, &limits);
-        let released_bytes = self.held_steps.release_steps(admission, ENTRY_BUDGET_BYTES, commands);
+        let released_bytes = self.held_steps.release_steps(credit, ENTRY_BUDGET_BYTES, commands);
         let (mut step_bytes, mut snapshot_bytes) = (0, 0);
         while step_bytes < ENTRY_BUDGET_BYTES
             && let Some((tenant, (command, _), size)) = self.steps.pop(now, shares, |_, _| true)
         {
             step_bytes += size.size_bytes;
-            let is_limited = match tenant.app {
-                Some(app) => limits.limited_apps.contains(&app) || self.find_blocker(app).is_some(),
-                None => !limits.limited_apps.is_empty() || self.held_steps.list_sizes().count() > 0,
-            };
-            match is_limited {
-                true => self.held_steps.admit_steps(admission, command, commands),
+            let ids =
+                tenant.app.map_or(0..credit.state.deployments.len() as u32, |app| app.0..app.0 + 1);
+            match ids
+                .map(AppId)
+                .any(|app| credit.has_step_limit(app) || self.find_blocker(app).is_some())
+            {
+                true => self.held_steps.admit_steps(credit, command, commands),
                 false => commands.push(command),
             }
         }

@@ -86,15 +86,6 @@ pub(super) enum StepAdmission {
     PauseLoop,
 }
 
-/// The applications whose steps need a check, by cause.
-#[derive(Default)]
-pub(super) struct StepLimits {
-    full_outboxes: BTreeSet<AppId>,
-    full_tables: BTreeSet<AppId>,
-    /// Includes the two other sets.
-    pub limited_apps: BTreeSet<AppId>,
-}
-
 /// What the admission reads during one poll.
 pub(crate) struct Credit<'a> {
     pub now: MonotonicTime,
@@ -127,26 +118,22 @@ impl Credit<'_> {
         MAX_WOKEN_COUNT.saturating_sub(self.dispatcher.get_backlog(app).woken_count) as usize
     }
 
-    pub(super) fn find_step_limits(&self) -> StepLimits {
-        let Self { state, isolation, relay, .. } = self;
-        let senders = state.channels.outbox.list_sizes().filter(|(_, size_bytes)| *size_bytes > 0);
-        let full_outboxes = BTreeSet::from_iter(senders.filter_map(|(app, size_bytes)| {
-            let has_credit = isolation.has_buffer_credit(app, size_bytes)
-                && relay.count_deliverable_messages(app) <= MAX_MESSAGE_BACKLOG_COUNT;
-            (!has_credit).then_some(app)
-        }));
-        let apps = (0..state.deployments.len() as u32).map(AppId);
-        let full_tables =
-            BTreeSet::from_iter(apps.clone().filter(|app| !isolation.tables.has_credit(*app)));
-        let limited_apps = apps
-            .filter(|app| self.dispatcher.get_backlog(*app).message_count > MAX_LOOP_MESSAGE_COUNT)
-            .chain(relay.receivers.list_senders())
-            .chain(full_outboxes.union(&full_tables).copied())
-            .collect();
-        StepLimits { full_outboxes, full_tables, limited_apps }
+    fn is_outbox_full(&self, app: AppId) -> bool {
+        let size_bytes = self.state.channels.outbox.get_sender_bytes(app);
+        !self.isolation.has_buffer_credit(app, size_bytes)
+            || (size_bytes > 0
+                && self.relay.count_deliverable_messages(app) > MAX_MESSAGE_BACKLOG_COUNT)
     }
 
-    pub(super) fn check_step(&self, limits: &StepLimits, step: &StepDemand) -> StepAdmission {
+    /// Returns false if [`Self::check_step`] admits every step of `app`, which saves decoding them.
+    pub(super) fn has_step_limit(&self, app: AppId) -> bool {
+        self.is_outbox_full(app)
+            || !self.isolation.tables.has_credit(app)
+            || self.dispatcher.get_backlog(app).message_count > MAX_LOOP_MESSAGE_COUNT
+            || self.relay.receivers.list_senders().any(|sender| sender == app)
+    }
+
+    pub(super) fn check_step(&self, step: &StepDemand) -> StepAdmission {
         let (state, workload) = (self.state, &self.state.workloads[step.workload]);
         // The shard refuses these, and their verdict frees the agent's memory.
         if step.revision != workload.revision
@@ -170,9 +157,9 @@ impl Credit<'_> {
             StepAdmission::PauseLoop
         } else if is_loop || (is_backlogged && (multiplies_messages || message_count == 0)) {
             StepAdmission::Hold(Blocker::Receiver)
-        } else if !step.channels.is_empty() && limits.full_outboxes.contains(&step.app) {
+        } else if !step.channels.is_empty() && self.is_outbox_full(step.app) {
             StepAdmission::Hold(Blocker::Outbox)
-        } else if step.adds_timer_rows && limits.full_tables.contains(&step.app) {
+        } else if step.adds_timer_rows && !self.isolation.tables.has_credit(step.app) {
             StepAdmission::Hold(Blocker::TimerMemory)
         } else {
             StepAdmission::Propose

@@ -9,7 +9,7 @@ use tailfold_flow_control::{Tenant, WorkClass};
 use tailfold_protocol::{AppId, MonotonicTime, WorkloadIndex, step::StepBatch, wait::Blocker};
 use tailfold_shard_state::Command;
 
-use super::credit::{Credit, StepAdmission, StepDemand, StepLimits};
+use super::credit::{Credit, StepAdmission, StepDemand};
 
 /// The interval at which every held workload is checked again.
 const CHECK_INTERVAL: Duration = Duration::from_millis(20);
@@ -45,7 +45,7 @@ impl HeldSteps {
     /// Adds the steps of `command` that have credit to `commands`, and holds the others.
     pub fn admit_steps(
         &mut self,
-        (credit, limits): (&Credit<'_>, &StepLimits),
+        credit: &Credit<'_>,
         mut command: Command,
         commands: &mut Vec<Command>,
     ) {
@@ -53,14 +53,13 @@ impl HeldSteps {
         let mut admitted = StepBatch(Vec::with_capacity(steps.get_size_bytes()));
         for step in steps.iter().map_while(Result::ok) {
             let demand = StepDemand::measure_step(credit.state, &step);
-            let blocker =
-                demand.as_ref().and_then(|demand| match credit.check_step(limits, demand) {
-                    _ if self.steps.contains_key(&demand.workload) => self.find_blocker(demand.app),
-                    StepAdmission::Propose => None,
-                    StepAdmission::Hold(blocker) => Some(blocker),
-                    // The next check proposes the pause.
-                    StepAdmission::PauseLoop => Some(Blocker::Receiver),
-                });
+            let blocker = demand.as_ref().and_then(|demand| match credit.check_step(demand) {
+                _ if self.steps.contains_key(&demand.workload) => self.find_blocker(demand.app),
+                StepAdmission::Propose => None,
+                StepAdmission::Hold(blocker) => Some(blocker),
+                // The next check proposes the pause.
+                StepAdmission::PauseLoop => Some(Blocker::Receiver),
+            });
             let Some((demand, blocker)) = demand.zip(blocker) else {
                 admitted.push(&step);
                 continue;
@@ -82,7 +81,7 @@ impl HeldSteps {
     /// their size, and stops once that reaches `budget_bytes`.
     pub fn release_steps(
         &mut self,
-        (credit, limits): (&Credit<'_>, &StepLimits),
+        credit: &Credit<'_>,
         budget_bytes: usize,
         commands: &mut Vec<Command>,
     ) -> usize {
@@ -101,7 +100,7 @@ impl HeldSteps {
             let (demand @ &StepDemand { workload, app, revision, .. }, size_bytes) =
                 (&steps[0].0, steps[0].1.estimate_size_bytes());
             let (held_bytes, cause) = self.applications.get_mut(&app).expect("it has held steps");
-            match credit.check_step(limits, demand) {
+            match credit.check_step(demand) {
                 StepAdmission::Propose => {
                     (*held_bytes, released_bytes) =
                         (*held_bytes - size_bytes, released_bytes + size_bytes);

@@ -119,6 +119,10 @@ impl Outbox {
         self.bytes_by_sender.iter().map(|(app, size_bytes)| (*app, *size_bytes))
     }
 
+    pub fn get_sender_bytes(&self, sender: AppId) -> usize {
+        self.bytes_by_sender.get(&sender).copied().unwrap_or(0)
+    }
+
     pub fn get_size_bytes(&self) -> usize {
         self.bytes_by_sender.values().sum()
     }
