@@ -53,6 +53,12 @@ async fn run_init(fixture: &Fixture, archive: &Path, arguments: &str) -> Reply {
     fixture.run_command(&format!("init --log 127.0.0.1 --restore-from {url} {arguments}"), "").await
 }
 
+async fn wait_until_archived(fixture: &Fixture) {
+    let data_directory = fixture.cluster.describe_cluster().nodes[0].data_dir.clone();
+    let is_archived = async || !crate::retention::list_files(&data_directory, "stub").is_empty();
+    wait_until("the first input is archived", is_archived).await.unwrap();
+}
+
 async fn wait_until_independent(fixture: &Fixture) {
     wait_for_backup(fixture).await;
     let is_independent = async || {
@@ -67,9 +73,7 @@ async fn check_restore_of_everything(source: ArchiveConfig, destination: Archive
         ArchiveConfig { after_seconds: Some(1), restore_window_seconds: Some(8), ..source };
     let mut fixture = Fixture::start_with(|options| options.settings.archive = Some(source)).await;
     let receipt = append_keyed(&fixture, "a").await;
-    let data_directory = fixture.cluster.describe_cluster().nodes[0].data_dir.clone();
-    let is_archived = async || !crate::retention::list_files(&data_directory, "stub").is_empty();
-    wait_until("the first input is archived", is_archived).await.unwrap();
+    wait_until_archived(&fixture).await;
 
     fixture.send("PUT /v1/apps/echo?on_trap=pause", ECHO_MODULE).await.parse_json();
     append_keyed(&fixture, "b").await;
@@ -361,9 +365,15 @@ async fn a_repeated_restore_skips_a_cluster_that_never_completed_a_backup() {
 
 #[tokio::test]
 async fn a_verified_cluster_restores_its_earliest_time_without_its_source() {
-    let (mut fixture, archive) = start_fixture().await;
+    let archive = tempdir().unwrap();
+    let config =
+        ArchiveConfig { after_seconds: Some(1), ..create_directory_archive(archive.path()) };
+    let mut fixture = Fixture::start_with(|options| options.settings.archive = Some(config)).await;
     append_keyed(&fixture, "a").await;
-    // The election's checkpoint puts the input into a file.
+    // A restored cluster always inherits an archived segment. It inherits another file only if its
+    // first checkpoint precedes the end of its download.
+    wait_until_archived(&fixture).await;
+    // The election's checkpoint names the segment.
     fixture.cluster.kill_nodes();
     fixture.cluster.start_nodes().and_then(|()| fixture.cluster.wait_until_ready()).unwrap();
     let source = get_cluster_directory(&fixture, &archive);
@@ -379,9 +389,9 @@ async fn a_verified_cluster_restores_its_earliest_time_without_its_source() {
     fixture.run_command("backup verify", "").await.get_text();
 
     let directory = get_cluster_directory(&fixture, &archive);
-    let mut copies = find_objects(&directory, "/files/");
+    let mut copies = ["/files/", ".segment"].map(|name| find_objects(&directory, name)).concat();
     copies.retain(|path| source.join(path.strip_prefix(&directory).unwrap()).exists());
-    assert!(!copies.is_empty());
+    assert!(!copies.is_empty(), "no object is inherited: {:#?}", find_objects(archive.path(), ""));
     copies.iter().for_each(|path| fs::remove_file(path).unwrap());
     fixture.run_command("backup verify", "").await.assert_command_failure("missing or damaged");
     fixture.run_command("backup verify", "").await.get_text();
