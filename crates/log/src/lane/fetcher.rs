@@ -3,12 +3,18 @@
 //! Each transfer has a connection of its own and requests one piece at a time, and the transfers
 //! of a lane share a rate limit, so heartbeats and entries never wait behind them. The store
 //! requests only the files that it lacks. After a failure the next attempt uses the next peer.
+//!
+//! A replica that cannot continue accepts a peer's damaged files, but only after it has asked every
+//! other reachable peer for intact ones.
 
-use std::{collections::BTreeMap, time::Duration};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    time::Duration,
+};
 
 use tailfold_health::PeerView;
 use tailfold_protocol::{
-    ConnectionId, GroupId, LogIndex, MonotonicTime,
+    ConnectionId, GroupId, LogIndex, MonotonicTime, NodeId, Role,
     machine::{JobClass, Network},
     replication::TransferMessage,
 };
@@ -17,7 +23,7 @@ use tailfold_storage::{CheckpointImport, LoadedImport, PieceId, StorageError};
 
 use super::{exports::send_transfer_message, pending_job::PendingJob};
 use crate::{
-    lane_io::{LaneInfo, ServiceIo},
+    lane_io::{LaneInfo, Peers, ServiceIo},
     node::NodeError,
     replica::Replica,
 };
@@ -44,6 +50,7 @@ enum Stage {
 }
 
 struct Fetch {
+    source: NodeId,
     min_index: LogIndex,
     /// Whether the replica cannot continue, and no other source is left to try.
     accepts_damage: bool,
@@ -52,10 +59,48 @@ struct Fetch {
     deadline: MonotonicTime,
 }
 
-#[derive(Clone, Copy, Default)]
+/// The failed transfers since a replica began to need a checkpoint.
+#[derive(Default)]
 struct Attempts {
-    failure_count: usize,
+    /// When each source last failed.
+    failure_times: BTreeMap<NodeId, MonotonicTime>,
+    /// The sources that have sent a damaged file.
+    damaged_sources: BTreeSet<NodeId>,
     next_start_at: MonotonicTime,
+}
+
+impl Attempts {
+    fn clear_failures(&mut self) {
+        *self = Self { next_start_at: self.next_start_at, ..Self::default() };
+    }
+
+    /// Returns the reachable source whose last failure is the oldest, and whether `replica` accepts
+    /// damaged files from it.
+    fn select_source(
+        &self,
+        lane: &LaneInfo,
+        peers: &mut Peers,
+        replica: &mut Replica,
+    ) -> Option<(NodeId, bool)> {
+        let mut sources = replica.list_checkpoint_sources();
+        if replica.needs_replacement() && !self.damaged_sources.is_empty() {
+            // Only the checkpoint names the current voters, so any node can be one.
+            let nodes = lane.map.list_nodes(Role::Log).map(|(node, _)| node);
+            sources.extend(nodes.filter(|node| *node != lane.get_node_id()));
+            sources.iter().for_each(|node| peers.require_link(*node));
+        }
+        sources.retain(|node| peers.get_health(*node).is_some());
+        let source = *sources.iter().min_by_key(|node| self.failure_times.get(node))?;
+        // A voter with one reachable peer can be needed for the majority, and does not copy twice.
+        let is_last_source = self.damaged_sources.contains(&source)
+            || (replica.get_raft().is_voter() && sources == [source]);
+        // Entries that it has yet to apply or flush can still yield an intact copy.
+        let is_settled = replica.get_raft().get_next_committed_entry().is_none()
+            && !replica.get_store().is_flushing();
+        let accepts_damage = replica.needs_replacement()
+            && (replica.get_store().has_damage() || (is_settled && is_last_source));
+        Some((source, accepts_damage))
+    }
 }
 
 #[derive(Default)]
@@ -93,24 +138,19 @@ impl Fetcher {
     pub fn start_fetches(
         &mut self,
         lane: &LaneInfo,
-        peers: &dyn PeerView,
+        peers: &mut Peers,
         network: &mut dyn Network,
         replicas: &mut BTreeMap<GroupId, Replica>,
     ) {
         let now = lane.now.monotonic;
         let idle = replicas.iter_mut().filter(|(group, _)| !self.fetches.contains_key(group));
         let needs = idle.filter_map(|(group, replica)| {
-            let min_index = replica.get_needed_checkpoint_index()?;
-            let attempts = self.attempts.get(group).copied().unwrap_or_default();
-            let mut sources = replica.list_checkpoint_sources();
-            sources.retain(|node| peers.get_health(*node).is_some());
-            let source = sources[attempts.failure_count.checked_rem(sources.len())?];
-            // Entries that it has yet to apply or flush can still yield an intact copy.
-            let is_settled = replica.get_raft().get_next_committed_entry().is_none()
-                && !replica.get_store().is_flushing();
-            let is_last_source = attempts.failure_count + 1 >= sources.len();
-            let accepts_damage = replica.needs_replacement()
-                && (replica.get_store().has_damage() || (is_settled && is_last_source));
+            let attempts = self.attempts.entry(*group).or_default();
+            let Some(min_index) = replica.get_needed_checkpoint_index() else {
+                attempts.clear_failures();
+                return None;
+            };
+            let (source, accepts_damage) = attempts.select_source(lane, peers, replica)?;
             Some((
                 attempts.next_start_at,
                 *group,
@@ -126,8 +166,9 @@ impl Fetcher {
             tracing::debug!(%group, %min_index, source = %target.node, "fetching a checkpoint");
             let (connection, stage) = (network.connect(&target), Stage::Starting(now));
             let deadline = now + REPLY_TIMEOUT;
-            self.fetches
-                .insert(group, Fetch { min_index, accepts_damage, connection, stage, deadline });
+            let source = target.node;
+            let fetch = Fetch { source, min_index, accepts_damage, connection, stage, deadline };
+            self.fetches.insert(group, fetch);
         }
     }
 
@@ -187,10 +228,12 @@ impl Fetcher {
             fetch.stage = self.advance_stage(io, (group, replica), &mut fetch, stage)?;
             let attempts = self.attempts.entry(group).or_default();
             match &fetch.stage {
-                Stage::Completed => *attempts = Attempts { failure_count: 0, next_start_at: now },
+                Stage::Completed => {
+                    *attempts = Attempts { next_start_at: now, ..Attempts::default() }
+                }
                 Stage::Failed(reason) => {
                     tracing::info!(%group, reason, "a checkpoint transfer failed and will be retried");
-                    attempts.failure_count += 1;
+                    attempts.failure_times.insert(fetch.source, now);
                     attempts.next_start_at = now + RETRY_DELAY;
                 }
                 _ => {
@@ -217,7 +260,16 @@ impl Fetcher {
             Stage::Writing(job) => match job.take_result() {
                 Some(Ok(import)) => Stage::Ready(import),
                 Some(Err(error)) if error.is_fatal() => return Err(error.into()),
-                Some(Err(error)) => Stage::Failed(error.to_string()),
+                Some(Err(error)) => {
+                    if matches!(error, StorageError::Corrupt { .. }) {
+                        self.attempts
+                            .entry(group)
+                            .or_default()
+                            .damaged_sources
+                            .insert(fetch.source);
+                    }
+                    Stage::Failed(error.to_string())
+                }
                 None => Stage::Writing(job),
             },
             Stage::Ready(import) => match import.list_missing_pieces(1).pop() {

@@ -202,7 +202,7 @@ impl Lane {
             write_latency.max(lane.writes.get_peak_latency()),
             lane.proposal_interval.estimate_queueing_delay(),
         );
-        self.fetcher.start_fetches(&lane.info, &lane.peers, network, &mut self.replicas);
+        self.fetcher.start_fetches(&lane.info, &mut lane.peers, network, &mut self.replicas);
         if self.tick_count.is_multiple_of(TICKS_PER_SECOND / 4) {
             self.run_periodic_checks();
             self.versions.remove_closed_connections(network);

@@ -148,3 +148,35 @@ fn a_voter_that_has_just_died_does_not_count_as_an_intact_copy() {
         Ok(())
     });
 }
+
+#[test]
+fn a_new_learner_takes_no_damaged_file_while_a_follower_has_it_intact() {
+    run_scenario(4, 3, |simulation, nodes| {
+        // Only the transfer finds the damage, so the leader cannot repair it before.
+        simulation.world.config.store.scrub_bytes_per_second = 0;
+        simulation.disable_log_tails(&simulation.list_log_nodes())?;
+        let spare =
+            simulation.list_log_nodes().into_iter().find(|node| !nodes.contains(node)).unwrap();
+        let leader = simulation.get_leader();
+        let drained = *nodes.iter().find(|node| **node != leader).unwrap();
+        // No merge reads a module.
+        let path = simulation.list_shard_files(leader, "blob").pop().unwrap();
+        simulation.world.get_host(leader).disk.flip_bit(&path, 200);
+        simulation.apply_change(Change::SetDraining { node: drained, is_draining: true })?;
+        let deadline = simulation.world.scheduler.now + 20 * SECOND;
+        loop {
+            assert!(simulation.world.scheduler.now < deadline, "{spare} is not a voter after 20 s");
+            if let Some(status) = simulation.fetch_status(spare)? {
+                assert_eq!(status.corruption, None);
+                if status.voters.contains(&spare) {
+                    break;
+                }
+            }
+            simulation.run_for(SECOND / 500)?;
+        }
+        simulation.require_convergence()?;
+        simulation.run_for(SECOND)?;
+        assert!(!simulation.list_shard_files(leader, "blob").contains(&path), "{path:?} is kept");
+        Ok(())
+    });
+}
