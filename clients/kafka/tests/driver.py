@@ -88,6 +88,9 @@ def run_kafka_python() -> None:
         producer.close()
         return
     consumer = kafka.KafkaConsumer(topic, auto_offset_reset="earliest", **build_keyword_settings())
+    # Otherwise the metadata causes a second join, whose assignment kafka-python 3.0 discards if a
+    # poll times out between JoinGroup and SyncGroup.
+    consumer.partitions_for_topic(topic)
     while not stopping.is_set():
         for records in consumer.poll(100).values():
             for record in records:

@@ -126,6 +126,9 @@ class Cluster:
         command = [os.environ["TAILFOLD_BINARY"], "dev", "--data-dir", directory, *size]
         if "TAILFOLD_BASE_PORT" in os.environ:
             command += ["--base-port", os.environ["TAILFOLD_BASE_PORT"]]
+        self.nodes = {}
+        # The nodes exit shortly after `dev`, and the next cluster needs their ports.
+        processes.callback(wait_until, lambda: not any(map(self.is_listening, self.nodes)))
         process = self.start_process(command)
         wait_until(lambda: process.poll() is not None or (directory / "cluster.json").exists())
         self.description = json.loads((directory / "cluster.json").read_bytes())
