@@ -20,7 +20,7 @@ pub struct ClusterArguments {
     token_file: Option<PathBuf>,
     /// How long to retry a request while the cluster is unavailable
     #[arg(long, value_name = "DURATION", default_value = "15s", value_parser = parse_duration)]
-    timeout: Duration,
+    pub timeout: Duration,
 }
 
 impl ClusterArguments {

@@ -14,7 +14,9 @@ pub fn report_failure(error: &anyhow::Error) -> ExitCode {
     let message = format!("{error:#}");
     let lines: Vec<_> = message.lines().map(escape_controls).collect();
     let mut report = format!("error: {}\n", lines.join("\n"));
-    if let Some(hint) = error.chain().filter_map(find_cluster_error).find_map(get_hint) {
+    let is_connected = !error.chain().any(|cause| cause.is::<ConnectError>());
+    let mut causes = error.chain().filter_map(find_cluster_error);
+    if let Some(hint) = causes.find_map(|cause| get_hint(cause, is_connected)) {
         report += &format!("hint: {hint}\n");
     }
     // There is no other channel on which to report a failure of stderr.
@@ -36,7 +38,7 @@ fn find_cluster_error<'a>(cause: &'a (dyn std::error::Error + 'static)) -> Optio
     }
 }
 
-fn get_hint(error: &Error) -> Option<&'static str> {
+fn get_hint(error: &Error, is_connected: bool) -> Option<&'static str> {
     Some(match error {
         Error::Unauthenticated => "set TAILFOLD_TOKEN or pass --token-file",
         Error::PermissionDenied(_) => {
@@ -44,6 +46,9 @@ fn get_hint(error: &Error) -> Option<&'static str> {
         }
         Error::UnknownApplication(_) => "`tailfold status` lists the applications",
         Error::ArchiveUnavailable(_) => "retry when the log nodes can read the archive",
+        Error::Unavailable(_) | Error::NotLeader { .. } if is_connected => {
+            "`tailfold status` names the nodes that do not answer and the work that waits"
+        }
         Error::Unavailable(_) | Error::NotLeader { .. } => {
             "check that the log nodes run and are reachable; `tailfold dev` starts a local cluster"
         }

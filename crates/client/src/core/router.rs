@@ -228,6 +228,10 @@ impl Router {
 
     /// Returns the error of an operation on `group` that has reached its deadline.
     pub(super) fn describe_timeout(&self, group: GroupId, last_error: Option<Error>) -> Error {
+        let failure = match last_error {
+            None | Some(Error::NotLeader { .. }) => "did not answer",
+            Some(_) => "could not complete the request",
+        };
         let mut causes = match last_error {
             Some(Error::NotLeader { .. }) => vec!["no replica reports a reachable leader".into()],
             Some(error @ Error::ArchiveUnavailable(_)) => return error,
@@ -243,7 +247,7 @@ impl Router {
             GroupId::METADATA => "the metadata group".into(),
             shard => format!("shard {shard}"),
         };
-        causes.insert(0, format!("{group} did not answer before the timeout"));
+        causes.insert(0, format!("{group} {failure} before the timeout"));
         Error::Unavailable(causes.join("; "))
     }
 

@@ -73,3 +73,18 @@ async fn a_query_of_any_cost_has_the_same_answer_and_changes_nothing() {
     let command = format!("query slow m1 --argument {}", "x".repeat(26));
     fixture.run_command(&command, "").await.assert_command_failure("limits of a live query");
 }
+
+#[tokio::test]
+async fn a_timeout_blames_the_log_nodes_only_if_they_are_unreachable() {
+    let mut fixture = Fixture::start().await;
+    for agent in fixture.cluster.list_nodes(tailfold_protocol::Role::Agent) {
+        fixture.cluster.kill_node(agent).unwrap();
+    }
+    fixture.append("a").await;
+    let reply = fixture.run_command("query echo m1 --timeout 3s", "").await;
+    reply.assert_command_failure("no agent answered within 3s: unprocessed_input_count=1");
+    assert!(!reply.stderr.contains("log nodes"), "{reply:?}");
+    fixture.cluster.kill_nodes();
+    let reply = fixture.run_command("query echo m1 --timeout 1s", "").await;
+    reply.assert_command_failure("check that the log nodes run");
+}
