@@ -57,6 +57,7 @@ block has its own checksum and nothing that it needs for new entries is in old s
 | The import replaces the follower's intact copy of the damaged range | It commits the part of its log that the checkpoint covers, flushes it, and keeps its own files or the segments that they replace |
 | The damage is forgotten at a restart | The manifest lists the files, after the fields that 0.2 reads |
 | The controller replaces the dead node, which has the only intact copy | A voter stays while all the others report damage |
+| A new learner knows only the leader, so its first source was also its last | It accepts damage only from a source that has sent it before. Between the two attempts it asks every reachable log node |
 | A replica that already has the damage first tries every source at each import, and never reaches a short tail | It accepts at once. One scenario seed in five found this |
 
 ## The tail under a 20 s freeze

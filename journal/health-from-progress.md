@@ -24,9 +24,15 @@ new code had 1.5% of all samples, their earlier work included. Old ranges merge,
 
 ## Clock corrections
 
-After a step back, the shard's time is slow, and differences of timestamps understate every wait. Each replica therefore keeps 256
-pairs of shard time and monotonic time. A wait is the larger of the two measures, because a replica that catches up applies old entries
-late. One gap remains: a node that restarts during a correction and then leads knows only the timestamps of earlier entries.
+After a step back, the shard's time runs at half speed, and differences of timestamps understate every wait.
+
+| Option | Result |
+|---|---|
+| Each replica keeps 256 pairs of shard time and monotonic time | Replaced. A restart loses them: `restored-payments` seed 72 reported 14.6 s for 16.1 s |
+| Count twice the time that is ahead of the clocks | 14.7 s. That step was 3 s, and the clocks had caught up before the restart |
+| **The leader replicates the period of half speed** | One entry for each correction, and no work for other entries. A wait counts its overlap twice |
+
+Only the latest period is kept, so a wait across two separate corrections lacks the first. Before format version 3 there is none.
 
 ## Batches
 
@@ -47,3 +53,4 @@ or its share of the CPU.
 - The first scenario for a slow guest delayed the agent's jobs by a second. One job folded all 500 inputs, and nothing waited. Each
   scenario now fails unless it has produced its wait.
 - The first recovery check failed 17 of 300 seeds, correctly: the simulated operator had left the application paused.
+- The planted defect for the backup went undetected: the outage began before the first backup, so half of the age still counted from 1970.

@@ -190,6 +190,7 @@ Each sweep ran on 16 machines of 8 cores. Machine N, from 12 to 27, ran one vari
 | 819001021, 827000231 | A restore skipped a cluster that was restorable only to a time outside every reported period, and took the previous cluster | The choice of the source uses the planner |
 | 924000945 | **Lost a file.** A new replica copied the leader's damaged key file. The only intact voter was then removed, because one that had died 1.3 s earlier still counted as intact | Only a caught-up voter counts |
 | 926006368 | **Lost a module.** The leader's copy was damaged, and the other was the last entry of a lagging follower. The leader had restarted and knew no earlier term, so the follower could not commit that entry, and replaced it with the damaged checkpoint | A checkpoint keeps the starts of the last 256 terms. Refusing the checkpoint would have kept the entry and stalled for good |
+| `restored-payments` 72, at 8e2e75f | `status` reported 14.6 s for a wait of 16.1 s, after a clock correction and restarts | See [health-from-progress.md](health-from-progress.md#clock-corrections) |
 | 520000553, 520001335 | `status` called a node degraded | An idle link's sample counts once (f850e7f) |
 | The scenario `a_leader_with_a_slow_disk_hands_over_once` | A leader with a backlog of flushes admitted no input and wrote no WAL. Its measured latency decayed, and nobody deposed it for 4.8 s | The latency does not decay during a backlog |
 
@@ -210,19 +211,3 @@ Each was diagnosed at the commit of its seed. A seed that passes on later code s
 | 1023008354 | A pause exempted a subscriber with a dead connection from catching up before the archive's outage | The run first waits for the subscribers |
 | 1121003695 | The task that fills the table of groups continued across a jump of 26 hours, and took the slot of a group that had expired in it | It stops at a jump |
 | 521000133, 522000153 | librdkafka renumbered a record after another topic's error, and a request was delayed by 11 days. No broker can recognize either retry | See [kafka-producer-errors.md](kafka-producer-errors.md) |
-
-**Open.** In `restored-payments` seed 72 at 8e2e75f, `status` reports a wait of 14.6 s for an input that has waited 16.1 s. The clocks had been
-set back, so the likely cause is a wait that is measured in the log's time, at half speed.
-
-### Review of those corrections
-
-A model that wrote none of them compared each with the check that it replaced.
-
-| Correction | Verdict |
-|---|---|
-| librdkafka's renumbering after another topic's error | **Too wide.** It exempted two thirds of the producers, even if one gateway had received every transmission of both records. It now requires transmissions to both gateways. `kafka` seeds 91,000,000 to 91,000,999 pass |
-| The wait for the subscribers | **Added up to 15 s to the 60 s for convergence.** It now follows that check |
-| The load ends after 3 s with a log tail of 2 KiB | Weaker, and kept. It marks a real limit: a learner does not catch up under load if the leader's tail is shorter than one transfer |
-| The wait for submitted changes | As strict: the 15 s for progress are measured before it |
-| `NoCommonTime` is accepted | As strict: another check requires a restore in every reported period |
-| Decoded workloads, the refused rollback, the first deployment, the clocks of new hosts, the 500 ms after a jump, the table of groups, convergence before a drain's faults | Each excludes only a state outside the promises or the fault model |

@@ -11,6 +11,8 @@ use crate::{AppId, NodeId};
 
 /// Promise 3's limit. A longer wait makes the cluster unhealthy.
 pub const MAX_WAIT: Duration = Duration::from_secs(15);
+/// Waits ignore a smaller step back of the clocks, and can be understated by its size.
+pub const SLOWDOWN_RESOLUTION: Duration = Duration::from_millis(300);
 /// A client repeats its [`BatchWait`] at this interval.
 pub const BATCH_REPORT_INTERVAL: Duration = Duration::from_millis(500);
 

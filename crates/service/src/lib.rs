@@ -10,6 +10,7 @@ use bytes::Bytes;
 
 use tailfold_protocol::{
     ConnectionId, Digest, GroupId, LogIndex, MonotonicTime, NodeId, Now, Term, Timestamp,
+    backup::Period,
     cluster::ClusterMap,
     codec::DecodeError,
     machine::{Executor, Network},
@@ -74,6 +75,9 @@ pub trait Consensus {
     /// Returns the latest time that the clocks of a majority of voters have reached, or `None`
     /// while too few clocks are known.
     fn get_majority_time(&self, now: Now) -> Option<Timestamp>;
+
+    /// Returns the group's times that pass at half speed, while clocks that were set back catch up.
+    fn get_slowdown(&self) -> Option<Period>;
 
     /// Reports the `time` of an applied entry, from which unreachable clocks are extrapolated.
     fn record_committed_time(&mut self, now: MonotonicTime, time: Timestamp);

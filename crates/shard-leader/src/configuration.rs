@@ -6,11 +6,13 @@ use std::time::Duration;
 use tailfold_protocol::{
     AppId, ConnectionId, DeploymentId, DirectiveId, Error, GroupId, MonotonicTime, NodeId,
     RequestId, Role, Timestamp,
+    backup::Period,
     cluster::ClusterMap,
     message::{Message, Request, Response},
     metadata::{MetadataRequest, MetadataResponse},
     restore_pause::RestorePhase,
     version::FormatVersion,
+    wait::SLOWDOWN_RESOLUTION,
 };
 use tailfold_service::Context;
 use tailfold_shard_state::{Command, Directory, ShardState};
@@ -42,6 +44,7 @@ pub struct ConfigurationSync {
     /// The shard time at which a review of pauses was last proposed.
     review_proposed_at: Timestamp,
     proposed_retention_version: u64,
+    proposed_slowdown: Option<Period>,
     has_proposed_drain: bool,
     has_proposed_resumption: bool,
     /// The map version and the count of stored applications with which the directory was compared.
@@ -52,6 +55,33 @@ pub struct ConfigurationSync {
 }
 
 impl ConfigurationSync {
+    /// Records a correction of the clocks, which a later leader may not have observed.
+    fn replicate_slowdown(
+        &mut self,
+        context: &Context<'_>,
+        state: &ShardState,
+        proposals: &mut Proposals,
+    ) {
+        let known = self.proposed_slowdown.or(state.slowdown);
+        let period = match (known, context.consensus.get_slowdown()) {
+            // The clocks can also be set forward again.
+            (Some(known), None) if known.end > state.time => {
+                let time = context.consensus.get_majority_time(context.now);
+                Period { end: time.unwrap_or(known.end).min(known.end), ..known }
+            }
+            (Some(known), Some(current)) if current.start <= known.end => {
+                Period { end: current.end, ..known }
+            }
+            (_, Some(current)) => current,
+            (_, None) => return,
+        };
+        let change = known.map(|known| Duration::from_micros(known.end.0.abs_diff(period.end.0)));
+        if change.is_none_or(|change| change > SLOWDOWN_RESOLUTION) {
+            self.proposed_slowdown = Some(period);
+            proposals.push_command(Command::SetSlowdown(period));
+        }
+    }
+
     pub fn poll(
         &mut self,
         context: &mut Context<'_>,
@@ -65,6 +95,9 @@ impl ConfigurationSync {
             proposals.activate_version(version);
         }
         self.replicate_directory(context, state, proposals);
+        if state.active_version >= FormatVersion::V3 {
+            self.replicate_slowdown(context, state, proposals);
+        }
         let known_version = state.retention_map_version.max(self.proposed_retention_version);
         if map.retention != state.retention && map.version > known_version {
             self.proposed_retention_version = map.version;

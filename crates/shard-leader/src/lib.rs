@@ -27,7 +27,6 @@ mod status;
 mod step_wait;
 mod subscriptions;
 mod tenant_reader;
-mod timeline;
 mod timer_scheduler;
 mod waits;
 
@@ -43,7 +42,7 @@ use tailfold_service::{Context, Requester, RestoreError, Service, Session};
 use tailfold_shard_state::{ShardState, WorkloadTable, measure_entry};
 use tailfold_storage::{GroupStore, StorageError};
 
-use self::{leader::Leader, timeline::Timeline};
+use self::leader::Leader;
 
 /// Smaller changes are not worth a write to the counter that all lanes share.
 const CHARGE_RESOLUTION_BYTES: usize = 64 << 10;
@@ -53,8 +52,6 @@ pub struct Shard {
     state: ShardState,
     store: GroupStore,
     leader: Option<Leader>,
-    /// While this replica leads, the leader has a copy and updates it too.
-    timeline: Timeline,
     last_barrier_id: u64,
     dispatch_config: DispatchConfig,
     isolation: Arc<Isolation>,
@@ -88,7 +85,6 @@ impl Shard {
             state,
             store,
             leader: None,
-            timeline: Timeline::default(),
             last_barrier_id: 0,
             dispatch_config,
             seed,
@@ -122,7 +118,6 @@ impl Service for Shard {
             .consensus
             .record_applied_inputs(self.state.counters.input_count - previous_input_count);
         context.consensus.record_committed_time(context.now.monotonic, self.state.time);
-        self.timeline.record_entry(context.now.monotonic, self.state.time);
         if let Some(leader) = self.leader.take_if(|_| result.is_err()) {
             leader.close(context);
         }
@@ -194,7 +189,6 @@ impl Service for Shard {
                 &self.state,
                 self.dispatch_config,
                 &self.isolation,
-                self.timeline.clone(),
                 term,
                 self.seed ^ term.0,
             )

@@ -15,7 +15,7 @@ use tailfold_shard_state::ShardState;
 
 use crate::{
     batch_waits::BatchWaits, latency::LatencyRecorder, proposals::Proposals, relay::Relay,
-    scans::WorkloadSummary, subscriptions::Subscriptions, timeline::Timeline,
+    scans::WorkloadSummary, subscriptions::Subscriptions,
 };
 
 pub struct Describer<'a, 'b> {
@@ -28,7 +28,6 @@ pub struct Describer<'a, 'b> {
     pub dispatcher: &'a Dispatcher,
     pub relay: &'a Relay,
     pub proposals: &'a Proposals,
-    pub timeline: &'a Timeline,
     pub batch_waits: &'a BatchWaits,
 }
 

@@ -17,8 +17,12 @@ impl Describer<'_, '_> {
         majority_time.unwrap_or_default().max(self.state.time)
     }
 
+    /// Returns the elapsed time since the shard's time was `time`.
     pub fn measure_age(&self, time: Timestamp) -> Duration {
-        self.timeline.measure_age(self.context.now.monotonic, self.get_shard_time(), time)
+        let shard_time = self.get_shard_time();
+        let lost = (self.state.slowdown)
+            .map(|period| period.end.min(shard_time).duration_since(period.start.max(time)));
+        shard_time.duration_since(time) + lost.unwrap_or_default()
     }
 
     /// Ignores whether the workload is paused.

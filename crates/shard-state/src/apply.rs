@@ -192,6 +192,7 @@ impl ShardState {
                     let result = self.apply_redrive(&redrive, store, observer);
                     observer.handle_result(CommandResult::Redriven(result));
                 }
+                Command::SetSlowdown(period) => self.slowdown = Some(period),
                 Command::SetRetention { map_version, retention } => {
                     if map_version > self.retention_map_version {
                         (self.retention_map_version, self.retention) = (map_version, retention);

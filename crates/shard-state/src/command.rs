@@ -11,6 +11,7 @@ use serde::{Deserialize, Serialize};
 use tailfold_protocol::{
     AppId, DeploymentId, DirectiveId, NodeId, Timestamp, WorkloadIndex,
     agent::Placement,
+    backup::Period,
     cluster::Retention,
     deployment::Deployment,
     effect::TimerId,
@@ -150,6 +151,7 @@ pub enum Command {
     StartRestoreDrain {
         map_version: u64,
     },
+    SetSlowdown(Period),
 }
 
 impl Command {

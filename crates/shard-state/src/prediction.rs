@@ -98,6 +98,7 @@ impl SpeculativeInputs {
             | Command::OpenPortableProducer { .. }
             | Command::Redrive(_)
             | Command::Deploy { .. }
+            | Command::SetSlowdown(_)
             | Command::SetRetention { .. } => entry.is_certain = false,
             Command::AdvanceTime
             | Command::Kafka(_)

@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use serde::{Deserialize, Serialize};
 use tailfold_protocol::{
     AppId, DeploymentId, OutputSequence, Timestamp, WorkloadIndex, agent::Placement,
-    cluster::Retention, deployment::Deployment, records::WorkloadRefusal,
+    backup::Period, cluster::Retention, deployment::Deployment, records::WorkloadRefusal,
     restore_pause::RestorePause, version::FormatVersion,
 };
 use tailfold_storage::GroupStore;
@@ -59,6 +59,10 @@ pub struct ShardState {
     /// Empty outside that pause. See `RestoreStatus::activity_counts`.
     #[serde(default, with = "tailfold_protocol::version::since_v3")]
     pub drain_activity_counts: BTreeMap<AppId, u64>,
+    /// The shard times that pass at half speed, since the clocks were last set back. Only the
+    /// measurement of waits uses it.
+    #[serde(default, with = "tailfold_protocol::version::since_v3")]
+    pub slowdown: Option<Period>,
 }
 
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]

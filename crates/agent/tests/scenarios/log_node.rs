@@ -6,6 +6,7 @@ use bytes::Bytes;
 use tailfold_dispatch::DispatchConfig;
 use tailfold_protocol::{
     GroupId, LogIndex, MonotonicTime, NodeId, Now, Role, Term, Timestamp,
+    backup::Period,
     cluster::ClusterMap,
     codec::encode_stored_in,
     machine::{Event, Executor},
@@ -82,6 +83,10 @@ impl Consensus for SingleReplica {
 
     fn get_majority_time(&self, now: Now) -> Option<Timestamp> {
         Some(now.wall)
+    }
+
+    fn get_slowdown(&self) -> Option<Period> {
+        None
     }
 
     fn record_committed_time(&mut self, _now: MonotonicTime, _time: Timestamp) {}

@@ -3,7 +3,10 @@
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
-use tailfold_protocol::{MonotonicTime, NodeId, Now, Timestamp, replication::Membership};
+use tailfold_protocol::{
+    MonotonicTime, NodeId, Now, Timestamp, backup::Period, replication::Membership,
+    wait::SLOWDOWN_RESOLUTION,
+};
 
 use crate::lane_io::Peers;
 
@@ -22,6 +25,10 @@ pub(super) struct GroupClock {
     committed_time: Timestamp,
     /// The node's time floor at the last tick.
     floor: Timestamp,
+    /// The latest time that a majority of the clocks had at any tick.
+    max_clock_time: Timestamp,
+    /// The times that pass at half speed until the clocks have caught up, as of the last tick.
+    slowdown: Option<Period>,
 }
 
 impl GroupClock {
@@ -121,6 +128,26 @@ impl GroupClock {
         self.committed_time
     }
 
+    pub fn get_slowdown(&self) -> Option<Period> {
+        self.slowdown
+    }
+
+    fn update_slowdown(
+        &mut self,
+        now: MonotonicTime,
+        node_times: impl Iterator<Item = Option<Timestamp>> + Clone,
+    ) {
+        let majority_count = node_times.clone().count() / 2 + 1;
+        if let Some(time) = self.compute_majority_time(now, node_times.clone(), majority_count)
+            && let Some(clock_time) = compute_with_substitute(node_times, time)
+        {
+            self.max_clock_time = self.max_clock_time.max(clock_time);
+            let lead = time.duration_since(clock_time);
+            let period = Period { start: self.max_clock_time, end: time.saturating_add(lead) };
+            self.slowdown = (lead > SLOWDOWN_RESOLUTION).then_some(period);
+        }
+    }
+
     /// Advances the reference to `stored` and to the time on which the clocks agree, and returns it.
     pub fn update_reference(
         &mut self,
@@ -130,6 +157,7 @@ impl GroupClock {
         floor: Timestamp,
     ) -> Option<TimeReference> {
         (self.reference, self.floor) = (self.reference.max(stored), floor);
+        self.update_slowdown(now, node_times.clone());
         if let Some(time) = compute_certain_time(node_times) {
             self.record_certain_time(now, time);
         }

@@ -7,6 +7,7 @@ use tailfold_consensus::RaftNode;
 use tailfold_health::{CommitTimer, PeerView, ProposalInterval};
 use tailfold_protocol::{
     GroupId, LogIndex, MonotonicTime, NodeId, Now, Term, Timestamp,
+    backup::Period,
     replication::{EntryKind, ReplicaId},
 };
 use tailfold_service::{Consensus, Context, Service};
@@ -82,6 +83,10 @@ impl Consensus for ConsensusView<'_> {
         let membership = self.raft.get_membership();
         let node_times = list_node_times(membership, self.placement, self.peers, now);
         self.clock.compute_majority_time(now.monotonic, node_times, membership.get_majority_count())
+    }
+
+    fn get_slowdown(&self) -> Option<Period> {
+        self.clock.get_slowdown()
     }
 
     fn record_committed_time(&mut self, now: MonotonicTime, time: Timestamp) {

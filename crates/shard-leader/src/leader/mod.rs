@@ -35,7 +35,6 @@ use crate::{
     status::Describer,
     step_wait::StepWait,
     subscriptions::Subscriptions,
-    timeline::Timeline,
     timer_scheduler::TimerScheduler,
 };
 
@@ -65,7 +64,6 @@ pub struct Leader {
     relay: Relay,
     timer_scheduler: TimerScheduler,
     latency: LatencyRecorder,
-    timeline: Timeline,
     batch_waits: BatchWaits,
     gateway_heartbeats: GatewayHeartbeats,
     last_entry_at: MonotonicTime,
@@ -77,7 +75,6 @@ impl Leader {
         state: &ShardState,
         config: DispatchConfig,
         isolation: &Arc<Isolation>,
-        timeline: Timeline,
         term: Term,
         seed: u64,
     ) -> Self {
@@ -100,7 +97,6 @@ impl Leader {
             relay: Relay::default(),
             timer_scheduler: TimerScheduler::default(),
             latency: LatencyRecorder::default(),
-            timeline,
             batch_waits: BatchWaits::default(),
             gateway_heartbeats: GatewayHeartbeats::default(),
             last_entry_at: context.now.monotonic,
@@ -163,7 +159,6 @@ impl Leader {
         )?;
         self.proposals.record_applied_entry();
         self.proposals.speculative_inputs.record_applied_entry(state.time);
-        self.timeline.record_entry(context.now.monotonic, state.time);
         self.last_entry_at = context.now.monotonic;
         Ok(())
     }
@@ -327,7 +322,6 @@ impl Leader {
             relay: &self.relay,
             subscriptions: &self.subscriptions,
             summary: self.summary_scanner.get_summary(),
-            timeline: &self.timeline,
         }
     }
 

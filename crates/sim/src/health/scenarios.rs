@@ -78,6 +78,8 @@ enum Disturbance {
     /// The node can lead again, with only what its disk holds.
     LeaderRestart,
     ClockStepAndLeaderLoss,
+    /// The clocks step back as the wait starts, which no replica remembers after its restart.
+    ClockStepAndAllRestarts,
 }
 
 struct Scenario {
@@ -103,7 +105,8 @@ fn fetch_waiting_count(simulation: &mut Simulation) -> Result<Option<u64>, Viola
 impl Scenario {
     fn start(seed: u64) -> Result<Self, Violation> {
         use Disturbance::*;
-        let disturbances = [None, ClockStep, LeaderRestart, ClockStepAndLeaderLoss];
+        let disturbances =
+            [None, ClockStep, LeaderRestart, ClockStepAndLeaderLoss, ClockStepAndAllRestarts];
         let cause = Cause::ALL[seed as usize % Cause::ALL.len()];
         let disturbance = disturbances[seed as usize / Cause::ALL.len() % disturbances.len()];
         let mut scheduler = Scheduler::new(seed);
@@ -134,6 +137,11 @@ impl Scenario {
 
     fn run(mut self) -> Result<Simulation, Violation> {
         let (work, since) = (self.cause.get_work(), self.start_wait()?);
+        if self.disturbance == Disturbance::ClockStepAndAllRestarts {
+            // After the short step, the clocks can catch up before the restarts.
+            let step = self.simulation.world.scheduler.draw_item(&[2 * POLL_INTERVAL, CLOCK_STEP]);
+            self.set_clocks_back(step);
+        }
         let limit = if work == Work::Backup { MAX_BACKUP_AGE } else { MAX_STALL };
         let (mut overdue_count, mut is_node_down) = (0, false);
         let disturbed_index = self.simulation.world.scheduler.random.random_range(0..8);
@@ -239,7 +247,15 @@ impl Scenario {
                 simulation.block_paths(&[client], &map.shards[shard.0 as usize].replicas, false);
                 simulation.append_inputs(client, 0, &[Behavior::EmitOnce]);
             }
-            Cause::ArchiveOutage => simulation.set_archive_outage(true),
+            Cause::ArchiveOutage => {
+                // Without a first backup, the age would count from 1970.
+                while (simulation.fetch_observations()?.backup.ok().flatten())
+                    .is_none_or(|backup| backup.get_restorable_period().is_none())
+                {
+                    simulation.run_for(POLL_INTERVAL)?;
+                }
+                simulation.set_archive_outage(true);
+            }
         }
         Ok(simulation.get_true_time())
     }
@@ -254,15 +270,28 @@ impl Scenario {
         })
     }
 
+    fn set_clocks_back(&mut self, step: Duration) {
+        self.simulation.history.max_time_lag += step;
+        let world = &mut self.simulation.world;
+        for node in world.list_nodes(Role::Log) {
+            world.get_host(node).clock_offset_us -= step.as_micros() as i64;
+        }
+    }
+
     /// Returns whether it stops a node.
     fn apply_disturbance(&mut self) -> Result<bool, Violation> {
         use Disturbance::*;
-        let simulation = &mut self.simulation;
         if matches!(self.disturbance, ClockStep | ClockStepAndLeaderLoss) {
-            simulation.history.max_time_lag += CLOCK_STEP;
+            self.set_clocks_back(CLOCK_STEP);
+        }
+        let simulation = &mut self.simulation;
+        if self.disturbance == ClockStepAndAllRestarts {
             for node in simulation.world.list_nodes(Role::Log) {
-                simulation.world.get_host(node).clock_offset_us -= CLOCK_STEP.as_micros() as i64;
+                simulation.world.kill_process(node);
+                simulation.start_node(node)?;
+                simulation.run_for(POLL_INTERVAL)?;
             }
+            return Ok(true);
         }
         if matches!(self.disturbance, None | ClockStep) {
             return Ok(false);
@@ -302,27 +331,17 @@ mod tests {
     use super::*;
     use crate::Check;
 
-    fn has_restorable_periods(simulation: &mut Simulation) -> bool {
-        let backup = simulation.fetch_observations().unwrap().backup;
-        (backup.iter().flatten())
-            .any(|backup| backup.groups.values().all(|group| group.restorable_period.is_some()))
-    }
-
     fn run_with_defect(cause: Cause, distort_observations: fn(&mut Observations)) -> String {
         let seed = Cause::ALL.iter().position(|other| *other == cause).unwrap() as u64;
-        let mut scenario = Scenario { distort_observations, ..Scenario::start(seed).unwrap() };
-        // A leader that knows of no backup reports an unbounded age, also after a distortion.
-        while cause == Cause::ArchiveOutage && !has_restorable_periods(&mut scenario.simulation) {
-            scenario.simulation.run_for(POLL_INTERVAL).unwrap();
-        }
-        let violation = scenario.run().err().unwrap_or_else(|| panic!("undetected: {cause:?}"));
+        let scenario = Scenario { distort_observations, ..Scenario::start(seed).unwrap() };
+        let violation = scenario.run().err().unwrap_or_else(|| panic!("{cause:?} is not detected"));
         assert_eq!(violation.check, Check::Health, "{cause:?}: {violation}");
         violation.detail
     }
 
     #[test]
     fn reports_each_kind_of_wait_across_clock_steps_and_leader_changes() {
-        for seed in 0..48 {
+        for seed in 0..60 {
             assert_eq!(run_wait_scenario(seed).err(), None, "seed={seed}");
         }
     }
@@ -335,7 +354,11 @@ mod tests {
                 waits.flatten().for_each(|wait| wait.duration /= 2);
                 let groups =
                     backup.iter_mut().flatten().flat_map(|backup| backup.groups.values_mut());
-                groups.for_each(|group| group.age /= 2);
+                for group in groups {
+                    group.age /= 2;
+                    // The client also derives an age from the groups' times.
+                    group.group_time = group.group_time.saturating_sub(group.age);
+                }
             });
             assert!(detail.contains(&format!("of {:?}", cause.get_work())), "{cause:?}: {detail}");
         }
