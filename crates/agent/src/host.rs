@@ -59,9 +59,8 @@ pub struct Host {
     pub loop_time: LoopTime,
     pub guest_pool: GuestPool,
     pub memory: MemoryAccounts,
-    /// Wait for [`Self::free_instances`]. The memories of the second kind are reused.
+    /// Wait for [`Self::free_instances`].
     pub discarded_instances: Vec<WorkloadInstance>,
-    pub recycled_instances: Vec<WorkloadInstance>,
     runtime: Runtime,
     executor: Arc<dyn Executor>,
     /// By deployment digest. `None` during compilation.
@@ -102,7 +101,6 @@ impl Host {
             guest_pool: GuestPool::new(config.guest_thread_count),
             memory: MemoryAccounts::new(config.max_instance_bytes as usize),
             discarded_instances: Vec::new(),
-            recycled_instances: Vec::new(),
             runtime,
             executor,
             programs: BTreeMap::new(),
@@ -163,21 +161,9 @@ impl Host {
     /// Frees large or many memories on another thread, because unmapping them takes milliseconds.
     pub fn free_instances(&mut self) {
         let discarded = std::mem::take(&mut self.discarded_instances);
-        let recycled = std::mem::take(&mut self.recycled_instances);
-        let instances = discarded.iter().chain(&recycled);
-        let size_bytes: usize =
-            instances.map(|instance| instance.workload.get_memory_bytes()).sum();
-        let free_memories = move || {
-            drop(discarded);
-            for instance in recycled {
-                if let Err(error) = instance.workload.recycle_instance() {
-                    tracing::warn!(%error, "cannot reuse an instance");
-                }
-            }
-        };
-        match size_bytes > 1 << 20 {
-            true => self.executor.spawn(JobClass::Foreground, Box::new(free_memories)),
-            false => free_memories(),
+        let sizes = discarded.iter().map(|instance| instance.workload.estimate_resident_bytes());
+        if sizes.sum::<usize>() > 256 << 10 {
+            self.executor.spawn(JobClass::Foreground, Box::new(move || drop(discarded)));
         }
     }
 

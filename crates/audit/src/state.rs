@@ -61,9 +61,7 @@ impl WorkloadHistory {
         let argument = query_argument.to_vec();
         let build_report = move |mut replay: Replay| {
             let report = StateReport::from_workload(&mut replay.workload, &argument)?;
-            let report = StateReport { unfired_timer_count: count_due(&replay) as u64, ..report };
-            replay.workload.recycle_instance()?;
-            Ok(report)
+            Ok(StateReport { unfired_timer_count: count_due(&replay) as u64, ..report })
         };
         // Most states have no due timer, and need only one job.
         let build_early_report = build_report.clone();

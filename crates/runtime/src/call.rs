@@ -6,7 +6,6 @@
 use std::{
     cell::Cell,
     ops::{Deref, DerefMut, Range},
-    sync::Arc,
 };
 
 use tailfold_module::format::{HOST_MODULE, HostFunction};
@@ -21,7 +20,7 @@ use wasmtime::{Caller, Engine, Linker, ResourceLimiter, Trap};
 use crate::{
     RuntimeError,
     effects::{self, EffectContext},
-    memory::Extent,
+    memory::MemoryBinding,
     monitor::check_monitor,
     undo::UndoLog,
 };
@@ -279,13 +278,11 @@ impl Drop for Call {
     }
 }
 
-/// The data of an instance's store.
-#[derive(Default)]
+/// The data of an executor's store.
 pub struct HostState {
     /// Present during a call.
     pub context: Option<Box<CallContext>>,
-    /// Of the store's guest memory.
-    pub extent: Option<Arc<Extent>>,
+    pub binding: MemoryBinding,
 }
 
 impl ResourceLimiter for HostState {
@@ -325,8 +322,8 @@ pub fn split_caller<'a>(
 ) -> wasmtime::Result<(&'a mut [u8], &'a mut CallContext)> {
     let create_error = || wasmtime::format_err!("the module called the host outside a dispatch");
     let state = caller.data_mut();
-    // SAFETY: the store owns this memory, and the result borrows the store exclusively.
-    let memory = unsafe { &mut *state.extent.as_ref().ok_or_else(create_error)?.get_bytes() };
+    // SAFETY: a host function is the caller, and the result borrows the store exclusively.
+    let memory = unsafe { state.binding.get_memory() }.ok_or_else(create_error)?.get_bytes_mut();
     Ok((memory, state.context.as_deref_mut().ok_or_else(create_error)?))
 }
 

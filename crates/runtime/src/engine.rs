@@ -23,8 +23,8 @@ use crate::{
     call::{HostState, create_linker},
     compile_cache::{self, CompileCache},
     data_image::DataImage,
-    instance::{CompiledModule, Instance},
-    memory::SlabCreator,
+    executor::CompiledModule,
+    memory::BindingCreator,
     native_stack::GUEST_STACK_BYTES,
     program::compute_input_budget,
 };
@@ -92,7 +92,7 @@ fn create_engine(is_interruptible: bool) -> wasmtime::Result<Engine> {
         .generate_address_map(false)
         .native_unwind_info(false)
         // Slab memory has no guard pages, so compiled code checks bounds and needs no signals.
-        .with_host_memory(Arc::new(SlabCreator))
+        .with_host_memory(Arc::new(BindingCreator))
         .signals_based_traps(false)
         .memory_init_cow(false)
         .memory_reservation(0)
@@ -151,10 +151,7 @@ impl Runtime {
             ValidationError::Invalid(format!("after instrumentation: {error:#}"))
         })?;
         let module_hash = Digest::from_content(&bytes);
-        match Instance::new(
-            &*self.compile_module(module_hash, &bytes)?,
-            compute_input_budget(limits),
-        ) {
+        match self.compile_module(module_hash, &bytes)?.run_start(compute_input_budget(limits)) {
             Err(RuntimeError::StartFailed(reason)) => return Err(ModuleError::StartFailed(reason)),
             result => result?,
         };
@@ -211,7 +208,7 @@ impl Runtime {
             Some(cache) => cache.load_or_compile(engine, &code)?,
             None => Module::from_binary(engine, &code)?,
         };
-        let module = CompiledModule::new(self.0.linker.instantiate_pre(&module)?, data_image);
+        let module = CompiledModule::new(self.0.linker.instantiate_pre(&module)?, data_image)?;
         Ok(cell.insert(Arc::new(module)).clone())
     }
 

@@ -1,122 +1,84 @@
-//! One Wasmtime instance of an instrumented module: calls, rollback and access to its state.
+//! One guest's state, which is its memory and its mutable globals, and the transactions on it.
 
-use std::sync::{Arc, atomic::Ordering::Relaxed};
+use std::borrow::Cow;
 
-use tailfold_module::format::{
-    Counter, DISPATCH_EXPORT, Entry, GLOBAL_EXPORT_PREFIX, HostFunction, MEMORY_EXPORT,
-};
-use tailfold_protocol::{prefetch::prefetch_value, version::FormatVersion};
-use wasmtime::{Global, InstancePre, Memory, Store, Trap, TypedFunc, Val};
+use tailfold_module::format::Entry;
 
 use crate::{
-    PAGE_BYTES, RuntimeError, WASM_PAGE_BYTES,
-    call::{Budget, Call, Fault, HostState, OUT_OF_MEMORY_REASON},
-    data_image::DataImage,
-    memory::{self, Extent},
+    PAGE_BYTES, Program, RuntimeError,
+    call::Call,
+    executor::CallResult,
+    initial_memory::Page,
+    memory::GuestMemory,
     monitor::check_monitor,
-    native_stack::run_on_guest_stack,
     prefetch::WorkingSet,
-    region::{discard_pages, is_zero_page},
+    sparse::{MAX_SPARSE_MEMORY_BYTES, ScratchMemory, SparseMemory},
 };
 
-type Dispatcher = TypedFunc<(u32, u32, u64, i64, i64, u32, u32), (i64, u32)>;
+/// Of this much of a dense memory, about a quarter is resident. The rest is unused stack and heap,
+/// and shared constants.
+const PARTLY_RESIDENT_BYTES: usize = 256 << 10;
 
-/// A compiled module, linked to the host functions.
-pub struct CompiledModule {
-    template: InstancePre<HostState>,
-    global_names: Vec<String>,
-    data_image: Arc<DataImage>,
-}
-
-impl CompiledModule {
-    pub fn new(template: InstancePre<HostState>, data_image: DataImage) -> Self {
-        let names = template.module().exports().map(|export| export.name());
-        let global_names = names.filter(|name| name.starts_with(GLOBAL_EXPORT_PREFIX));
-        Self {
-            global_names: global_names.map(String::from).collect(),
-            template,
-            data_image: data_image.into(),
-        }
-    }
-
-    /// Returns whether the module can use timers, messages or its key.
-    pub fn has_effect_imports(&self) -> bool {
-        self.template.module().imports().len() > HostFunction::BASIC_COUNT
-    }
-
-    pub fn has_entry(&self, entry: Entry) -> bool {
-        self.template.module().get_export_index(entry.get_name()).is_some()
-    }
-}
-
-pub struct CallResult {
-    pub gas_used: u64,
-    /// After a fault the caller must roll back or drop the instance.
-    pub fault: Option<Fault>,
+/// A memory starts sparse, and becomes dense for good when it outgrows that form.
+enum Memory {
+    /// Has the thread's scratch memory from a call until its commit or rollback.
+    Sparse(SparseMemory, Option<Box<ScratchMemory>>),
+    Dense(GuestMemory, WorkingSet),
 }
 
 pub struct Instance {
-    store: Store<HostState>,
-    dispatcher: Dispatcher,
+    program: Program,
     memory: Memory,
-    memory_bytes: usize,
-    instance: wasmtime::Instance,
-    extent: Arc<Extent>,
-    working_set: WorkingSet,
-}
-
-fn create_export_error(name: &str) -> RuntimeError {
-    RuntimeError::Host(format!("the instrumented module has no valid export `{name}`"))
+    /// `None` stands for the initial values, which a stack pointer has between calls.
+    globals: Option<Vec<u128>>,
 }
 
 impl Instance {
-    /// Instantiates `module` and runs its start function within `budget`.
-    pub fn new(module: &CompiledModule, budget: Budget) -> Result<Self, RuntimeError> {
-        let mut store = Store::new(module.template.module().engine(), HostState::default());
-        store.limiter(|state| state);
-        store.epoch_deadline_callback(|_| {
-            check_monitor(|monitor| !monitor.is_cancelled())?;
-            Ok(wasmtime::UpdateDeadline::Continue(1))
-        });
-        let (instance, extent) = memory::create_with_image(&module.data_image, || {
-            module.template.instantiate(&mut store)
-        });
-        let instance = instance.map_err(|error| {
-            match error.downcast_ref().copied().and_then(Fault::from_trap) {
-                Some(fault) => RuntimeError::StartFailed(fault.to_string()),
-                None => error.into(),
-            }
-        })?;
-        let (memory, extent) = instance
-            .get_memory(&mut store, MEMORY_EXPORT)
-            .zip(extent)
-            .ok_or_else(|| create_export_error(MEMORY_EXPORT))?;
-        store.data_mut().extent = Some(extent.clone());
-        let memory_bytes = memory.data_size(&store);
-        if memory_bytes as u64 > budget.memory_bytes {
-            return Err(RuntimeError::StartFailed(Fault::Memory(budget.memory_bytes).to_string()));
-        }
-        let dispatcher: Dispatcher = instance.get_typed_func(&mut store, DISPATCH_EXPORT)?;
-        let function_address = dispatcher.func().to_raw(&mut store) as usize;
-        let working_set =
-            WorkingSet::new(std::ptr::from_ref(store.data()) as usize, function_address);
-        let mut instance =
-            Self { store, dispatcher, memory, memory_bytes, instance, extent, working_set };
-        if module.has_entry(Entry::Start) {
-            let mut call = Call::new(&[], &[], budget)?;
-            if let Some(fault) = instance.run_call(&mut call, Entry::Start, 0, 0)?.fault {
-                return Err(RuntimeError::StartFailed(fault.to_string()));
+    /// Returns the program's initial state, with its memory grown to `memory_bytes`.
+    pub fn new(program: &Program, memory_bytes: usize) -> Result<Self, RuntimeError> {
+        check_monitor(|monitor| monitor.reserve_memory(memory_bytes))?;
+        let memory = if memory_bytes <= MAX_SPARSE_MEMORY_BYTES {
+            Memory::Sparse(SparseMemory::new(memory_bytes), None)
+        } else {
+            let mut memory = program.create_memory()?;
+            memory.set_size(memory_bytes)?;
+            Memory::Dense(memory, WorkingSet::default())
+        };
+        Ok(Self { program: program.clone(), memory, globals: None })
+    }
+
+    #[inline]
+    pub fn get_program(&self) -> &Program {
+        &self.program
+    }
+
+    /// `program` has the same module, and therefore the same initial state.
+    pub fn set_program(&mut self, program: &Program) {
+        let get_hash = |program: &Program| program.get_deployment().module_hash;
+        assert_eq!(get_hash(program), get_hash(&self.program));
+        self.program = program.clone();
+    }
+
+    pub fn try_clone(&self) -> Result<Self, RuntimeError> {
+        let mut copy = Self::new(&self.program, self.get_memory_bytes())?;
+        for index in 0..self.get_memory_bytes() / PAGE_BYTES {
+            if let Some(page) = self.read_changed_page(index) {
+                copy.write_page(index, &page.as_chunks().0[0])?;
             }
         }
-        Ok(instance)
+        copy.globals.clone_from(&self.globals);
+        Ok(copy)
     }
 
     #[inline]
     pub fn prefetch_lines(&self) {
-        prefetch_value(&*self.extent);
-        self.working_set.prefetch_lines();
+        match &self.memory {
+            Memory::Sparse(memory, _) => memory.prefetch_lines(),
+            Memory::Dense(memory, working_set) => working_set.prefetch_lines(memory.get_bytes()),
+        }
     }
 
+    /// The caller must then commit `call`, roll it back, or drop the instance.
     #[inline]
     pub fn run_call(
         &mut self,
@@ -125,176 +87,131 @@ impl Instance {
         offset: u64,
         timestamp_us: i64,
     ) -> Result<CallResult, RuntimeError> {
-        let Budget { gas, stack_size, .. } = call.budget;
-        let cursor = call.undo_log.begin_call(self.memory_bytes);
-        let length = call.get_readable_range().len() as u32;
-        let arguments =
-            (entry as u32, length, offset, timestamp_us, gas as i64, stack_size, cursor);
-        self.store.data_mut().context = call.0.take();
-        let result = run_on_guest_stack(|| self.dispatcher.call(&mut self.store, arguments));
-        call.0 = self.store.data_mut().context.take();
-        self.memory_bytes = self.extent.size_bytes.load(Relaxed);
-        match result {
-            Ok((remaining_gas @ 0.., cursor)) => {
-                call.undo_cursor = cursor;
-                if self.working_set.count_call() {
-                    let written = call.undo_log.list_written_ranges(cursor);
-                    self.working_set.record_writes(self.memory.data(&self.store), written);
+        let program = &self.program;
+        let mut thread_state = program.borrow_thread_state()?;
+        thread_state.executor.set_globals(self.get_globals())?;
+        let memory = match &mut self.memory {
+            Memory::Sparse(memory, borrowed) => {
+                let mut scratch = match thread_state.scratch.take() {
+                    Some(scratch) => scratch,
+                    None => Box::new(ScratchMemory::new(program.create_memory()?)),
+                };
+                scratch.load_lines(program.get_initial_memory(), memory)?;
+                &mut borrowed.insert(scratch).memory
+            }
+            Memory::Dense(memory, _) => memory,
+        };
+        thread_state.executor.run_call(memory, call, entry, offset, timestamp_us)
+    }
+
+    /// Keeps the writes of `call`, which is the thread's latest one.
+    #[inline]
+    pub fn commit_call(&mut self, call: &mut Call) -> Result<(), RuntimeError> {
+        let mut thread_state = self.program.borrow_thread_state()?;
+        let globals = thread_state.executor.get_globals();
+        if globals != self.get_globals() {
+            globals.clone_into(self.globals.get_or_insert_default());
+        }
+        match &mut self.memory {
+            Memory::Sparse(memory, borrowed) => {
+                let mut scratch = borrowed.take().expect("a call has run");
+                match scratch.store_writes(self.program.get_initial_memory(), call, memory)? {
+                    true => thread_state.scratch = Some(scratch),
+                    false => self.memory = Memory::Dense(scratch.memory, WorkingSet::default()),
                 }
-                Ok(CallResult { gas_used: gas - remaining_gas as u64, fault: None })
             }
-            _ => self.classify_failure(call, result.err()),
+            Memory::Dense(memory, working_set) => {
+                working_set.sample_call(call, memory.get_bytes().len())?
+            }
+        }
+        Ok(())
+    }
+
+    fn get_call_memory(&mut self) -> &mut GuestMemory {
+        match &mut self.memory {
+            Memory::Sparse(_, borrowed) => &mut borrowed.as_mut().expect("a call has run").memory,
+            Memory::Dense(memory, _) => memory,
         }
     }
 
-    #[cold]
-    fn classify_failure(
-        &mut self,
-        call: &mut Call,
-        error: Option<wasmtime::Error>,
-    ) -> Result<CallResult, RuntimeError> {
-        let remaining_gas = self.read_counter(Counter::Gas)?;
-        call.undo_cursor = self.read_counter(Counter::UndoCursor)? as u32;
-        let trap = error.as_ref().and_then(|error| error.downcast_ref::<Trap>()).copied();
-        let fault = match (error, trap.and_then(Fault::from_trap)) {
-            (Some(error), None) => error.downcast::<Fault>()?,
-            (_, Some(fault)) => fault,
-            (None, None) => Fault::Gas(call.budget.gas),
-        };
-        let fault = if remaining_gas < 0 {
-            Fault::Gas(call.budget.gas)
-        } else if self.read_counter(Counter::Stack)? < 0 {
-            Fault::Stack(call.budget.stack_size)
-        } else if trap == Some(Trap::UnreachableCodeReached) {
-            call.find_abort_reason().map_or(fault, Fault::Abort)
-        } else {
-            fault
-        };
-        let fault = match fault {
-            Fault::Abort(reason)
-                if reason == OUT_OF_MEMORY_REASON
-                    && call.budget.sandbox_version >= FormatVersion::V2 =>
-            {
-                Fault::Memory(self.memory_bytes as u64)
-            }
-            fault => fault,
-        };
-        let gas_used = call.budget.gas.saturating_sub(remaining_gas.max(0) as u64);
-        Ok(CallResult { gas_used, fault: Some(fault) })
-    }
-
-    fn find_global(&mut self, name: &str) -> Result<Global, RuntimeError> {
-        self.instance.get_global(&mut self.store, name).ok_or_else(|| create_export_error(name))
-    }
-
-    fn read_counter(&mut self, counter: Counter) -> Result<i64, RuntimeError> {
-        match self.find_global(counter.get_name())?.get(&mut self.store) {
-            Val::I32(value) => Ok(value.into()),
-            Val::I64(value) => Ok(value),
-            _ => Err(create_export_error(counter.get_name())),
-        }
-    }
-
-    /// Completes the page images in the undo log of `call`.
-    pub fn flush_undo_log(&self, call: &mut Call) -> Result<(), RuntimeError> {
+    /// Completes the page images in the undo log of `call`, before its commit.
+    pub fn flush_undo_log(&mut self, call: &mut Call) -> Result<(), RuntimeError> {
         let cursor = call.undo_cursor;
-        call.undo_cursor = call.undo_log.flush_slot(self.get_memory(), cursor)?;
+        call.undo_cursor = call.undo_log.flush_slot(self.get_call_memory().get_bytes(), cursor)?;
         Ok(())
     }
 
     /// Restores the memory, its size and the globals to their values before `call`.
     pub fn roll_back(&mut self, call: &mut Call) -> Result<(), RuntimeError> {
         self.flush_undo_log(call)?;
-        let memory = self.memory.data_mut(&mut self.store);
-        for (page, image) in call.undo_log.list_images() {
-            memory[page * PAGE_BYTES..][..PAGE_BYTES].copy_from_slice(image);
+        self.get_call_memory().roll_back(&call.undo_log);
+        if let Memory::Sparse(_, borrowed) = &mut self.memory {
+            self.program.borrow_thread_state()?.scratch = borrowed.take();
         }
-        let original_bytes = call.undo_log.get_original_memory_bytes();
-        if memory.len() > original_bytes {
-            match &mut memory[original_bytes..] {
-                // The first allocation of a query or a rejection is not worth a system call.
-                added if added.len() == WASM_PAGE_BYTES => {
-                    let pages = added.chunks_mut(PAGE_BYTES);
-                    pages.filter(|page| !is_zero_page(page)).for_each(|page| page.fill(0));
-                }
-                added => discard_pages(added),
-            }
-            self.shrink_memory(original_bytes)?;
-        }
-        self.dispatcher.call(&mut self.store, (Entry::RestoreGlobals as u32, 0, 0, 0, 0, 0, 0))?;
-        Ok(())
-    }
-
-    /// Lowers the size of the memory, which must be zero from `size_bytes` on.
-    pub fn shrink_memory(&mut self, size_bytes: usize) -> Result<(), RuntimeError> {
-        // Growth by zero pages makes Wasmtime publish the lowered size to compiled code.
-        self.extent.size_bytes.store(size_bytes, Relaxed);
-        self.grow_memory(0)?;
-        assert_eq!(self.memory_bytes, size_bytes);
-        Ok(())
-    }
-
-    /// Adds `added_bytes`, a multiple of the WebAssembly page size, to the memory.
-    pub fn grow_memory(&mut self, added_bytes: usize) -> Result<(), RuntimeError> {
-        self.memory.grow(&mut self.store, (added_bytes / WASM_PAGE_BYTES) as u64)?;
-        self.memory_bytes = self.memory.data_size(&self.store);
         Ok(())
     }
 
     #[inline]
     pub fn get_memory_bytes(&self) -> usize {
-        self.memory_bytes
+        match &self.memory {
+            Memory::Sparse(memory, _) => memory.get_size_bytes(),
+            Memory::Dense(memory, _) => memory.get_bytes().len(),
+        }
     }
 
-    pub fn get_memory(&self) -> &[u8] {
-        self.memory.data(&self.store)
+    #[inline]
+    pub fn estimate_resident_bytes(&self) -> usize {
+        let size_bytes = self.get_memory_bytes();
+        match &self.memory {
+            Memory::Sparse(memory, _) => memory.get_allocated_bytes(),
+            Memory::Dense(..) => size_bytes - size_bytes.min(PARTLY_RESIDENT_BYTES) / 4 * 3,
+        }
     }
 
-    pub fn get_memory_mut(&mut self) -> &mut [u8] {
-        self.memory.data_mut(&mut self.store)
+    /// Returns the page with `index`, or `None` if it has its initial content.
+    pub fn read_changed_page(&self, index: usize) -> Option<Cow<'_, [u8]>> {
+        let initial = self.program.get_initial_memory();
+        match &self.memory {
+            Memory::Sparse(memory, _) => memory.read_page(initial, index).map(Cow::Owned),
+            Memory::Dense(memory, _) => {
+                let page: &Page = &memory.get_bytes().as_chunks().0[index];
+                (page != initial.get_page(index)).then_some(Cow::Borrowed(page))
+            }
+        }
     }
 
-    fn list_globals(&mut self, module: &CompiledModule) -> Vec<Global> {
-        module.global_names.iter().filter_map(|name| self.find_global(name).ok()).collect()
+    /// `index` must be within the memory.
+    pub fn write_page(&mut self, index: usize, page: &Page) -> Result<(), RuntimeError> {
+        match &mut self.memory {
+            Memory::Sparse(memory, _) => {
+                memory.write_page(self.program.get_initial_memory(), index, page);
+                if memory.exceeds_line_limit() {
+                    let mut dense = self.program.create_memory()?;
+                    memory.copy_to(&mut dense)?;
+                    self.memory = Memory::Dense(dense, WorkingSet::default());
+                }
+            }
+            Memory::Dense(memory, _) => memory.get_bytes_mut().as_chunks_mut().0[index] = *page,
+        }
+        Ok(())
     }
 
     /// Returns the bits of each mutable guest global.
-    pub fn read_globals(&mut self, module: &CompiledModule) -> Vec<u128> {
-        let globals = self.list_globals(module).into_iter();
-        globals
-            .map(|global| match global.get(&mut self.store) {
-                Val::I32(value) => (value as u32).into(),
-                Val::I64(value) => (value as u64).into(),
-                Val::F32(bits) => bits.into(),
-                Val::F64(bits) => bits.into(),
-                value => value.v128().map_or(0, |vector| vector.as_u128()),
-            })
-            .collect()
+    #[inline]
+    pub fn get_globals(&self) -> &[u128] {
+        self.globals.as_deref().unwrap_or(self.program.get_initial_globals())
     }
 
-    pub fn write_globals(
-        &mut self,
-        module: &CompiledModule,
-        values: &[u128],
-    ) -> Result<(), RuntimeError> {
-        let globals = self.list_globals(module);
-        if globals.len() != values.len() {
+    pub fn set_globals(&mut self, values: &[u128]) -> Result<(), RuntimeError> {
+        let initial = self.program.get_initial_globals();
+        if values.len() != initial.len() {
             return Err(RuntimeError::InvalidSnapshot(format!(
                 "global_count={}, expected_count={}",
                 values.len(),
-                globals.len()
+                initial.len()
             )));
         }
-        for (global, &bits) in globals.into_iter().zip(values) {
-            let value = match global.get(&mut self.store) {
-                Val::I32(_) => Val::I32(bits as i32),
-                Val::I64(_) => Val::I64(bits as i64),
-                Val::F32(_) => Val::F32(bits as u32),
-                Val::F64(_) => Val::F64(bits as u64),
-                _ => Val::V128(bits.into()),
-            };
-            global.set(&mut self.store, value)?;
-        }
+        self.globals = (values != initial).then(|| values.to_vec());
         Ok(())
     }
 }

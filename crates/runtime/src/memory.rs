@@ -1,76 +1,139 @@
-//! Provides Wasmtime with guest memories in [`Region`]s, and with the undo arena.
+//! A guest's linear memory, and the memories that Wasmtime sees: a bound one and the undo arena.
 
 use std::{
     cell::Cell,
+    ptr::NonNull,
     sync::{
         Arc,
-        atomic::{AtomicPtr, AtomicUsize, Ordering::Relaxed},
+        atomic::{AtomicPtr, Ordering::Relaxed},
     },
 };
 
 use tailfold_module::undo::ARENA_BYTES;
 use wasmtime::{LinearMemory, MemoryCreator, MemoryType};
 
-use crate::{WASM_PAGE_BYTES, data_image::DataImage, region::Region, undo::Arena};
+use crate::{
+    PAGE_BYTES, RuntimeError, WASM_PAGE_BYTES,
+    data_image::DataImage,
+    region::{Region, discard_pages, is_zero_page},
+    undo::{Arena, UndoLog},
+};
 
-/// A guest memory's address and size, shared with its instance. A rollback lowers the size, and host
-/// functions avoid the cache misses of Wasmtime's own lookup.
-pub struct Extent {
-    address: AtomicPtr<u8>,
-    pub size_bytes: AtomicUsize,
-}
-
-impl Extent {
-    /// Valid until the memory grows, shrinks or is dropped.
-    #[inline]
-    pub fn get_bytes(&self) -> *mut [u8] {
-        std::ptr::slice_from_raw_parts_mut(
-            self.address.load(Relaxed),
-            self.size_bytes.load(Relaxed),
-        )
-    }
-}
-
-thread_local! {
-    static NEXT_IMAGE: Cell<Option<Arc<DataImage>>> = const { Cell::new(None) };
-    static CREATED_EXTENT: Cell<Option<Arc<Extent>>> = const { Cell::new(None) };
-}
-
-/// Runs `instantiate`, whose guest memory starts with `image`, and also returns that memory's extent.
-/// Wasmtime passes no context to a [`MemoryCreator`], so both travel in thread-local variables.
-pub fn create_with_image<T>(
-    image: &Arc<DataImage>,
-    instantiate: impl FnOnce() -> T,
-) -> (T, Option<Arc<Extent>>) {
-    NEXT_IMAGE.set(Some(image.clone()));
-    (instantiate(), CREATED_EXTENT.take())
-}
-
-struct GuestMemory {
+/// A linear memory on which a call can run.
+pub struct GuestMemory {
     region: Region,
-    extent: Arc<Extent>,
+    size_bytes: usize,
 }
 
-// SAFETY: the region is mapped for `byte_capacity` bytes and moves only when growth exceeds that.
-// The engine is configured without guard pages or reservations.
-unsafe impl LinearMemory for GuestMemory {
-    fn byte_size(&self) -> usize {
-        self.extent.size_bytes.load(Relaxed)
+impl GuestMemory {
+    pub fn new(size_bytes: usize, image: &Arc<DataImage>) -> Result<Self, RuntimeError> {
+        let mut region = Region::allocate(size_bytes)?;
+        region.load_image(image)?;
+        Ok(Self { region, size_bytes })
     }
 
-    fn byte_capacity(&self) -> usize {
-        self.region.get_capacity_bytes()
+    #[inline]
+    pub fn get_bytes(&self) -> &[u8] {
+        &self.region.as_slice()[..self.size_bytes]
     }
 
-    fn grow_to(&mut self, size_bytes: usize) -> wasmtime::Result<()> {
-        self.region.reserve(size_bytes, self.byte_size())?;
-        self.extent.address.store(self.region.as_ptr(), Relaxed);
-        self.extent.size_bytes.store(size_bytes, Relaxed);
+    #[inline]
+    pub fn get_bytes_mut(&mut self) -> &mut [u8] {
+        &mut self.region.as_mut_slice()[..self.size_bytes]
+    }
+
+    /// The memory must be zero from `size_bytes` on.
+    #[inline]
+    pub fn set_size(&mut self, size_bytes: usize) -> Result<(), RuntimeError> {
+        if size_bytes > self.region.get_capacity_bytes() {
+            self.region.grow_capacity(size_bytes, self.size_bytes)?;
+        }
+        self.size_bytes = size_bytes;
         Ok(())
     }
 
+    /// Restores the content and the size from before the call of `undo_log`, which is flushed.
+    pub fn roll_back(&mut self, undo_log: &UndoLog) {
+        let bytes = self.get_bytes_mut();
+        for (page, image) in undo_log.list_images() {
+            bytes[page * PAGE_BYTES..][..PAGE_BYTES].copy_from_slice(image);
+        }
+        match &mut bytes[undo_log.get_original_memory_bytes()..] {
+            // The first allocation of a query or a rejection is not worth a system call.
+            added if added.len() <= WASM_PAGE_BYTES => {
+                let pages = added.chunks_mut(PAGE_BYTES);
+                pages.filter(|page| !is_zero_page(page)).for_each(|page| page.fill(0));
+            }
+            added => discard_pages(added),
+        }
+        self.size_bytes = undo_log.get_original_memory_bytes();
+    }
+}
+
+/// Names the memory that a Wasmtime instance uses. It is null outside [`Self::run_bound`].
+#[derive(Clone, Default)]
+pub struct MemoryBinding(Arc<AtomicPtr<GuestMemory>>);
+
+thread_local! {
+    /// Wasmtime passes no context to a [`MemoryCreator`].
+    static NEXT_BINDING: Cell<Option<MemoryBinding>> = const { Cell::new(None) };
+}
+
+impl MemoryBinding {
+    /// Becomes the guest memory of the thread's next instantiation.
+    pub fn prepare_instantiation(&self) {
+        NEXT_BINDING.set(Some(self.clone()));
+    }
+
+    /// Lends `memory` to the instance while `function` runs.
+    #[inline]
+    pub fn run_bound<T>(&self, memory: &mut GuestMemory, function: impl FnOnce() -> T) -> T {
+        struct Guard<'a>(&'a AtomicPtr<GuestMemory>);
+        impl Drop for Guard<'_> {
+            fn drop(&mut self) {
+                self.0.store(std::ptr::null_mut(), Relaxed);
+            }
+        }
+        let _guard = Guard(&self.0);
+        self.0.store(memory, Relaxed);
+        function()
+    }
+
+    /// # Safety
+    ///
+    /// Only Wasmtime and the host functions may call this, within a use of the instance's store.
+    /// The result must not outlive their call.
+    #[inline]
+    pub unsafe fn get_memory<'a>(&self) -> Option<&'a mut GuestMemory> {
+        // SAFETY: `run_bound` borrows the memory exclusively, and a store has one user at a time.
+        unsafe { self.0.load(Relaxed).as_mut() }
+    }
+}
+
+// SAFETY: the bound region is mapped for `byte_capacity` bytes. The executor makes Wasmtime reload
+// its address and size before guest code runs. The engine has no guard pages or reservations.
+unsafe impl LinearMemory for MemoryBinding {
+    fn byte_size(&self) -> usize {
+        // SAFETY: Wasmtime is the caller.
+        unsafe { self.get_memory() }.map_or(0, |memory| memory.size_bytes)
+    }
+
+    fn byte_capacity(&self) -> usize {
+        // SAFETY: Wasmtime is the caller.
+        unsafe { self.get_memory() }.map_or(0, |memory| memory.region.get_capacity_bytes())
+    }
+
+    fn grow_to(&mut self, size_bytes: usize) -> wasmtime::Result<()> {
+        // SAFETY: Wasmtime is the caller.
+        Ok(unsafe { self.get_memory() }
+            .expect("only a call grows a memory")
+            .set_size(size_bytes)?)
+    }
+
     fn as_ptr(&self) -> *mut u8 {
-        self.region.as_ptr()
+        // SAFETY: Wasmtime is the caller.
+        let memory = unsafe { self.get_memory() };
+        memory.map_or(NonNull::dangling().as_ptr(), |memory| memory.region.as_ptr())
     }
 }
 
@@ -94,11 +157,11 @@ unsafe impl LinearMemory for &'static Arena {
     }
 }
 
-pub struct SlabCreator;
+pub struct BindingCreator;
 
-// SAFETY: each memory has at least `minimum` accessible bytes, and a request for guard pages or a
-// reservation is refused.
-unsafe impl MemoryCreator for SlabCreator {
+// SAFETY: each bound memory has at least its module's initial size, and a request for guard pages or
+// a reservation is refused.
+unsafe impl MemoryCreator for BindingCreator {
     fn new_memory(
         &self,
         memory_type: MemoryType,
@@ -109,13 +172,11 @@ unsafe impl MemoryCreator for SlabCreator {
     ) -> Result<Box<dyn LinearMemory>, String> {
         assert_eq!((reserved_bytes.unwrap_or(0), guard_bytes), (0, 0));
         if memory_type.page_size() == WASM_PAGE_BYTES as u64 {
-            let image = NEXT_IMAGE.take().ok_or("the module has a second guest memory")?;
-            let mut region = Region::allocate(minimum).map_err(|error| error.to_string())?;
-            region.load_image(&image).map_err(|error| error.to_string())?;
-            let extent =
-                Arc::new(Extent { address: region.as_ptr().into(), size_bytes: minimum.into() });
-            CREATED_EXTENT.set(Some(extent.clone()));
-            return Ok(Box::new(GuestMemory { region, extent }));
+            let binding = NEXT_BINDING.take().ok_or("the module has a second guest memory")?;
+            return match binding.byte_size() == minimum {
+                true => Ok(Box::new(binding)),
+                false => Err("the module does not export its guest memory".into()),
+            };
         }
         if (minimum, maximum) != (ARENA_BYTES, Some(ARENA_BYTES)) {
             return Err(format!(

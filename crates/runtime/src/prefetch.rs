@@ -1,67 +1,54 @@
-//! Cache prefetching. With thousands of instances, a call spends most of its time on cache and TLB
-//! misses that depend on each other. Prefetching for a batch of instances overlaps them.
-
-use std::ops::Range;
+//! Cache prefetching for dense memories. With thousands of them, a call spends most of its time on
+//! cache and TLB misses that depend on each other.
 
 use tailfold_protocol::prefetch::{LINE_BYTES, prefetch_range};
 
-const MAX_MEMORY_LINES: usize = 20;
+use crate::{RuntimeError, call::Call};
+
+const MAX_LINE_COUNT: usize = 20;
 /// A call's writes are sampled after this many calls.
 const SAMPLE_INTERVAL: u16 = 256;
-/// The estimated extents of Wasmtime's structures around the addresses that its API reveals. A
-/// wrong extent only makes the prefetch less useful.
-const STORE_BYTES_BEFORE_DATA: usize = 768;
-const STORE_BYTES_AFTER_DATA: usize = 64;
-const CONTEXT_BYTES_BEFORE_FUNCTION: usize = 640;
-const CONTEXT_BYTES_AFTER_FUNCTION: usize = 64;
 
-/// The addresses that a call of one instance probably touches.
+/// The lines of a memory that its next call probably touches: those that a sampled call wrote.
 #[derive(Default)]
 pub struct WorkingSet {
-    store_data_address: usize,
-    function_address: usize,
-    memory_address: usize,
-    /// The lines of linear memory that the sampled call wrote.
-    memory_lines: [u32; MAX_MEMORY_LINES],
-    memory_line_count: u8,
+    lines: [u32; MAX_LINE_COUNT],
+    line_count: u8,
     call_count: u16,
 }
 
 impl WorkingSet {
-    pub fn new(store_data_address: usize, function_address: usize) -> Self {
-        Self { store_data_address, function_address, ..Self::default() }
-    }
-
-    /// Counts a call, and returns whether to sample it. The first one initializes the guest.
+    /// Skips the first call, which can initialize the guest.
     #[inline]
-    pub fn count_call(&mut self) -> bool {
+    pub fn sample_call(
+        &mut self,
+        call: &mut Call,
+        memory_bytes: usize,
+    ) -> Result<(), RuntimeError> {
         self.call_count = (self.call_count + 1) % SAMPLE_INTERVAL;
-        self.call_count == 2
+        if self.call_count == 2 { self.record_writes(call, memory_bytes) } else { Ok(()) }
     }
 
     #[cold]
-    pub fn record_writes(&mut self, memory: &[u8], written: impl Iterator<Item = Range<usize>>) {
-        let lines =
-            written.flat_map(|range| range.start / LINE_BYTES..range.end.div_ceil(LINE_BYTES));
-        let mut count = 0;
-        for line in lines.map(|line| line as u32) {
-            if count < MAX_MEMORY_LINES && !self.memory_lines[..count].contains(&line) {
-                self.memory_lines[count] = line;
-                count += 1;
+    fn record_writes(&mut self, call: &mut Call, memory_bytes: usize) -> Result<(), RuntimeError> {
+        let (cursor, mut count) = (call.undo_cursor, 0);
+        call.undo_log.visit_writes(cursor, memory_bytes, |range| {
+            let lines = range.start / LINE_BYTES..range.end.div_ceil(LINE_BYTES);
+            for line in lines.take(MAX_LINE_COUNT - count).map(|line| line as u32) {
+                if !self.lines[..count].contains(&line) {
+                    self.lines[count] = line;
+                    count += 1;
+                }
             }
-        }
-        (self.memory_address, self.memory_line_count) = (memory.as_ptr() as usize, count as u8);
+        })?;
+        self.line_count = count as u8;
+        Ok(())
     }
 
     #[inline]
-    pub fn prefetch_lines(&self) {
-        let (data, function) = (self.store_data_address, self.function_address);
-        prefetch_range(data - STORE_BYTES_BEFORE_DATA..data + STORE_BYTES_AFTER_DATA);
-        prefetch_range(
-            function - CONTEXT_BYTES_BEFORE_FUNCTION..function + CONTEXT_BYTES_AFTER_FUNCTION,
-        );
-        for line in &self.memory_lines[..usize::from(self.memory_line_count)] {
-            let address = self.memory_address + *line as usize * LINE_BYTES;
+    pub fn prefetch_lines(&self, memory: &[u8]) {
+        for line in &self.lines[..usize::from(self.line_count)] {
+            let address = memory.as_ptr().addr() + *line as usize * LINE_BYTES;
             prefetch_range(address..address + 1);
         }
     }

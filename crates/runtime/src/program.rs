@@ -1,15 +1,22 @@
 //! A compiled deployment, its limits and its initial memory.
 
-use std::sync::{Arc, Mutex};
+use std::{
+    cell::{RefCell, RefMut},
+    sync::Arc,
+};
 
 use tailfold_module::MAX_STACK_SIZE;
 use tailfold_protocol::deployment::{Deployment, GuestLimits};
+use thread_local::ThreadLocal;
 
 use crate::{
-    PAGE_BYTES, RuntimeError, WASM_PAGE_BYTES,
+    RuntimeError, WASM_PAGE_BYTES,
     call::Budget,
-    instance::{CompiledModule, Instance},
-    region::is_zero_page,
+    executor::{CompiledModule, Executor},
+    initial_memory::InitialMemory,
+    instance::Instance,
+    memory::GuestMemory,
+    sparse::ScratchMemory,
 };
 
 /// A query or a migration may read the whole state, so it gets this much gas for each byte of
@@ -23,10 +30,6 @@ const OUTPUT_BYTES_PER_MEMORY_BYTE: u64 = 16;
 const MAX_STATE_BYTES: u64 = i32::MAX as u64;
 /// The largest memory whose size is a 32-bit integer.
 pub const MAX_ADDRESSABLE_BYTES: u64 = (4 << 30) - WASM_PAGE_BYTES as u64;
-const MAX_RECYCLED_INSTANCES: usize = 256;
-const MAX_RECYCLED_GROWTH_BYTES: usize = 256 << 10;
-/// Recycled instances are outside every memory budget.
-const MAX_RECYCLED_BYTES: usize = 32 << 20;
 
 #[inline]
 pub fn compute_input_budget(limits: &GuestLimits) -> Budget {
@@ -63,15 +66,21 @@ pub fn compute_v1_migration_budget(limits: &GuestLimits, state_bytes: usize) -> 
     }
 }
 
+/// What one thread needs to run any instance of a program.
+pub struct ThreadState {
+    pub executor: Executor,
+    /// `None` before its first use, during a call, and after a growing state has kept it.
+    pub scratch: Option<Box<ScratchMemory>>,
+}
+
 struct ProgramData {
     deployment: Deployment,
     module: Arc<CompiledModule>,
     has_effect_imports: bool,
-    /// The memory after the start function. `None` is a zero page.
-    initial_pages: Vec<Option<Box<[u8]>>>,
+    initial_memory: InitialMemory,
     initial_globals: Vec<u128>,
-    /// Instances that were reset to the initial state.
-    recycled_instances: Mutex<Vec<Instance>>,
+    /// Boxed, so that threads share no cache line.
+    thread_states: ThreadLocal<Box<RefCell<ThreadState>>>,
 }
 
 /// A compiled deployment. Clones share the code.
@@ -83,18 +92,15 @@ impl Program {
         deployment: Deployment,
         module: Arc<CompiledModule>,
     ) -> Result<Self, RuntimeError> {
-        let mut instance = Instance::new(&module, compute_input_budget(&deployment.limits))?;
-        let pages = instance.get_memory().chunks_exact(PAGE_BYTES);
-        let initial_pages = pages.map(|page| (!is_zero_page(page)).then(|| page.into())).collect();
-        let initial_globals = instance.read_globals(&module);
-        let recycled_instances = Mutex::default();
+        let (memory, initial_globals) =
+            module.run_start(compute_input_budget(&deployment.limits))?;
         Ok(Self(Arc::new(ProgramData {
             has_effect_imports: module.has_effect_imports(),
+            initial_memory: InitialMemory::new(&module, &memory)?,
             deployment,
             module,
-            initial_pages,
             initial_globals,
-            recycled_instances,
+            thread_states: ThreadLocal::new(),
         })))
     }
 
@@ -105,16 +111,11 @@ impl Program {
 
     /// Returns the size of a new instance's memory.
     pub fn get_initial_memory_bytes(&self) -> usize {
-        self.0.initial_pages.len() * PAGE_BYTES
+        self.0.initial_memory.get_size_bytes()
     }
 
     pub fn has_timer_handler(&self) -> bool {
         self.0.module.has_entry(tailfold_module::format::Entry::HandleTimer)
-    }
-
-    /// Returns whether each instantiation runs guest code, with the full gas limit.
-    pub fn has_start_function(&self) -> bool {
-        self.0.module.has_entry(tailfold_module::format::Entry::Start)
     }
 
     #[inline]
@@ -127,56 +128,30 @@ impl Program {
     }
 
     pub(crate) fn create_instance(&self) -> Result<Instance, RuntimeError> {
-        if let Some(instance) =
-            self.0.recycled_instances.lock().expect("no panic holds the lock").pop()
-        {
-            return Ok(instance);
-        }
-        Instance::new(&self.0.module, compute_input_budget(&self.0.deployment.limits))
+        Instance::new(self, self.get_initial_memory_bytes())
     }
 
-    /// Returns an instance with the state of `source`, which runs the same module.
-    pub(crate) fn copy_instance(&self, source: &mut Instance) -> Result<Instance, RuntimeError> {
-        let mut instance = self.create_instance()?;
-        instance.grow_memory(source.get_memory_bytes() - instance.get_memory_bytes())?;
-        let source_pages = source.get_memory().chunks(PAGE_BYTES);
-        for (page, source_page) in
-            instance.get_memory_mut().chunks_mut(PAGE_BYTES).zip(source_pages)
-        {
-            if page != source_page {
-                page.copy_from_slice(source_page);
-            }
-        }
-        instance.write_globals(&self.0.module, &source.read_globals(&self.0.module))?;
-        Ok(instance)
+    /// Returns a memory with the initial content.
+    pub(crate) fn create_memory(&self) -> Result<GuestMemory, RuntimeError> {
+        self.0.initial_memory.create_copy(&self.0.module)
     }
 
-    pub(crate) fn recycle_instance(&self, mut instance: Instance) -> Result<(), RuntimeError> {
-        let initial_bytes = self.0.initial_pages.len() * PAGE_BYTES;
-        if instance.get_memory_bytes()
-            > MAX_RECYCLED_BYTES.min(initial_bytes + MAX_RECYCLED_GROWTH_BYTES)
-        {
-            return Ok(());
-        }
-        // A write to an unchanged page would allocate it.
-        for (index, page) in instance.get_memory_mut().chunks_mut(PAGE_BYTES).enumerate() {
-            match self.get_initial_page(index) {
-                Some(initial) if page != initial => page.copy_from_slice(initial),
-                None if !is_zero_page(page) => page.fill(0),
-                _ => {}
-            }
-        }
-        instance.shrink_memory(initial_bytes)?;
-        instance.write_globals(&self.0.module, &self.0.initial_globals)?;
-        let mut instances = self.0.recycled_instances.lock().expect("no panic holds the lock");
-        if instances.len() < MAX_RECYCLED_INSTANCES.min(MAX_RECYCLED_BYTES / initial_bytes.max(1)) {
-            instances.push(instance);
-        }
-        Ok(())
+    #[inline]
+    pub(crate) fn get_initial_memory(&self) -> &InitialMemory {
+        &self.0.initial_memory
     }
 
-    /// Returns the initial content of `page`, or `None` if it is zero.
-    pub(crate) fn get_initial_page(&self, page: usize) -> Option<&[u8]> {
-        self.0.initial_pages.get(page)?.as_deref()
+    #[inline]
+    pub(crate) fn get_initial_globals(&self) -> &[u128] {
+        &self.0.initial_globals
+    }
+
+    #[inline]
+    pub(crate) fn borrow_thread_state(&self) -> Result<RefMut<'_, ThreadState>, RuntimeError> {
+        let create_state = || {
+            let (executor, _) = Executor::new(&self.0.module)?;
+            Ok(Box::new(RefCell::new(ThreadState { executor, scratch: None })))
+        };
+        self.0.thread_states.get_or_try(create_state).map(|state| state.borrow_mut())
     }
 }

@@ -79,8 +79,9 @@ pub fn discard_pages(bytes: &mut [u8]) {
     }
 }
 
+pub static ZERO_PAGE: [u8; PAGE_BYTES] = [0; PAGE_BYTES];
+
 pub fn is_zero_page(page: &[u8]) -> bool {
-    static ZERO_PAGE: [u8; PAGE_BYTES] = [0; PAGE_BYTES];
     page == ZERO_PAGE
 }
 
@@ -188,16 +189,24 @@ impl Region {
         self.address as *mut u8
     }
 
-    fn as_mut_slice(&mut self) -> &mut [u8] {
+    #[inline]
+    pub fn as_slice(&self) -> &[u8] {
+        // SAFETY: the region owns this mapped range.
+        unsafe { std::slice::from_raw_parts(self.as_ptr(), self.capacity_bytes) }
+    }
+
+    #[inline]
+    pub fn as_mut_slice(&mut self) -> &mut [u8] {
         // SAFETY: the region owns this mapped range.
         unsafe { std::slice::from_raw_parts_mut(self.as_ptr(), self.capacity_bytes) }
     }
 
     /// Raises the capacity to at least `size_bytes`, preserving the first `used_bytes`.
-    pub fn reserve(&mut self, size_bytes: usize, used_bytes: usize) -> Result<(), RuntimeError> {
-        if size_bytes <= self.capacity_bytes {
-            return Ok(());
-        }
+    pub fn grow_capacity(
+        &mut self,
+        size_bytes: usize,
+        used_bytes: usize,
+    ) -> Result<(), RuntimeError> {
         let mut larger = Self::allocate(size_bytes)?;
         let image_range = self.image.as_ref().map(|mapping| larger.map_image(&mapping.image));
         let image_range = image_range.transpose()?.flatten().unwrap_or_default();

@@ -25,7 +25,13 @@ use crate::{PAGE_BYTES, RuntimeError, region::Region};
 /// The capacity for page images that a thread keeps between calls.
 const RETAINED_IMAGE_BYTES: usize = 1 << 20;
 
+#[cold]
+fn create_log_error() -> RuntimeError {
+    RuntimeError::Host("the module wrote a malformed undo log".into())
+}
+
 /// Removes the last entry, and returns its address range and its old bytes.
+#[inline]
 fn pop_entry<'a>(entries: &mut &'a [u8]) -> Option<(Range<usize>, &'a [u8])> {
     let (remainder, trailer) = entries.split_last_chunk()?;
     let trailer = u64::from_le_bytes(*trailer);
@@ -164,15 +170,14 @@ impl UndoLog {
 
     /// Converts the entries before `cursor` to page images, and returns the next cursor.
     pub fn flush_slot(&mut self, memory: &[u8], cursor: u32) -> Result<u32, RuntimeError> {
-        let create_error = || RuntimeError::Host("the module wrote a malformed undo log".into());
         let size_bytes = (cursor as usize).wrapping_sub(self.slot_address);
         let (slot, images) = self.split_slot();
-        let mut entries = slot.get(..size_bytes).ok_or_else(create_error)?;
+        let mut entries = slot.get(..size_bytes).ok_or_else(create_log_error)?;
         // An image from an earlier flush is already older than every entry.
         let first_new_image = images.pages.len();
         while !entries.is_empty() {
             let (Range { start: address, end }, old_bytes) =
-                pop_entry(&mut entries).ok_or_else(create_error)?;
+                pop_entry(&mut entries).ok_or_else(create_log_error)?;
             let length = end - address;
             for page in images.list_original_pages(&(address..address + length)) {
                 let image_index = images.save_page(memory, page)?;
@@ -187,11 +192,25 @@ impl UndoLog {
         Ok(self.slot_address as u32)
     }
 
-    /// Returns the ranges of the entries before `cursor`, newest first.
-    pub fn list_written_ranges(&mut self, cursor: u32) -> impl Iterator<Item = Range<usize>> {
+    /// Visits ranges that cover every write of a call which ended at `cursor` with a memory of
+    /// `memory_bytes`. The entries are first, from the newest.
+    #[inline]
+    pub fn visit_writes(
+        &mut self,
+        cursor: u32,
+        memory_bytes: usize,
+        mut visit: impl FnMut(Range<usize>),
+    ) -> Result<(), RuntimeError> {
         let size_bytes = (cursor as usize).wrapping_sub(self.slot_address);
-        let mut entries = self.split_slot().0.get(..size_bytes).unwrap_or_default();
-        std::iter::from_fn(move || pop_entry(&mut entries).map(|(range, _)| range))
+        let (slot, images) = self.split_slot();
+        let mut entries = slot.get(..size_bytes).ok_or_else(create_log_error)?;
+        while !entries.is_empty() {
+            let entry = pop_entry(&mut entries).filter(|(range, _)| range.end <= memory_bytes);
+            visit(entry.ok_or_else(create_log_error)?.0);
+        }
+        images.pages.iter().for_each(|page| visit(page * PAGE_BYTES..(page + 1) * PAGE_BYTES));
+        visit(images.original_page_count * PAGE_BYTES..memory_bytes);
+        Ok(())
     }
 
     /// Returns each written page and its content before the call. Complete after a final flush.

@@ -50,7 +50,6 @@ impl ReplayCost {
 /// One workload's instance and position.
 pub struct Workload {
     instance: Instance,
-    program: Program,
     position: Position,
     replay_cost: ReplayCost,
     query_gas: u64,
@@ -68,7 +67,7 @@ impl Workload {
     /// Returns a workload at `Position::new_initial` of the program's deployment.
     pub fn new(program: &Program) -> Result<Self, RuntimeError> {
         let position = Position::new_initial(program.get_deployment());
-        Ok(Self::from_instance(program.create_instance()?, program, position))
+        Ok(Self::from_instance(program.create_instance()?, position))
     }
 
     /// `program` is that of `manifest.running_deployment`. Checks chunk hashes and state digest.
@@ -78,14 +77,13 @@ impl Workload {
         chunks: &[Bytes],
     ) -> Result<Self, RuntimeError> {
         let (instance, timers) = restore_instance(program, manifest, chunks)?;
-        Ok(Self { timers, ..Self::from_instance(instance, program, manifest.position) })
+        Ok(Self { timers, ..Self::from_instance(instance, manifest.position) })
     }
 
-    fn from_instance(instance: Instance, program: &Program, position: Position) -> Self {
+    fn from_instance(instance: Instance, position: Position) -> Self {
         let replay_cost = ReplayCost::default();
         Self {
             instance,
-            program: program.clone(),
             position,
             replay_cost,
             capture: None,
@@ -106,7 +104,7 @@ impl Workload {
     /// Returns the program that runs, which after a failed migration is not the position's.
     #[inline]
     pub fn get_program(&self) -> &Program {
-        &self.program
+        self.instance.get_program()
     }
 
     /// Returns the full message if the last input or migration failed and its reason omits a part.
@@ -154,7 +152,7 @@ impl Workload {
     /// Must follow each migration. Under the rules of format version 3, applies them to the older
     /// timers that are due from the boundary's `starts_at` on, or without it, after the next `input`.
     pub fn adopt_timers(&mut self, starts_at: Option<Timestamp>, input: &InputRecord<'_>) {
-        if self.program.get_deployment().has_v3_rules() {
+        if self.get_program().get_deployment().has_v3_rules() {
             match starts_at {
                 Some(start) => self.timers.adopt_timers(start),
                 None => self.timers.adopt_timers_after(input),
@@ -179,15 +177,15 @@ impl Workload {
         check: LossCheck,
     ) -> Result<MigrationVerdict, RuntimeError> {
         if let Some(capture) = &mut self.capture {
-            capture.scan_pages(self.instance.get_memory(), usize::MAX);
+            capture.scan_pages(&self.instance, usize::MAX);
         }
         self.fault_detail = None;
         let verdict = match self.transfer_state(target, check)? {
             Ok(Transfer { instance, loss }) => {
-                if let Some(instance) = instance {
-                    self.instance = instance;
+                match instance {
+                    Some(instance) => self.instance = instance,
+                    None => self.instance.set_program(target),
                 }
-                self.program = target.clone();
                 loss.map_or(MigrationVerdict::Migrated, |loss| MigrationVerdict::ChangedState {
                     reason: loss.to_string(),
                 })
@@ -214,19 +212,15 @@ impl Workload {
         let (instance, loss) = match self.transfer_state(target, check)? {
             Ok(Transfer { instance: Some(instance), loss }) => (instance, loss),
             Ok(Transfer { instance: None, loss }) => {
-                (target.copy_instance(&mut self.instance)?, loss)
+                let mut instance = self.instance.try_clone()?;
+                instance.set_program(target);
+                (instance, loss)
             }
             Err(failure) => return Ok(Err(failure)),
         };
         let (key, timers, skips) = (self.key.clone(), self.timers.clone(), self.skips.clone());
-        let copy = Self::from_instance(instance, target, self.position);
+        let copy = Self::from_instance(instance, self.position);
         Ok(Ok((Self { key, timers, skips, ..copy }, loss)))
-    }
-
-    /// Drops the workload and lets its program reuse the instance, which saves the system calls
-    /// and page faults of a new one.
-    pub fn recycle_instance(self) -> Result<(), RuntimeError> {
-        self.program.recycle_instance(self.instance)
     }
 
     fn transfer_state(
@@ -234,7 +228,8 @@ impl Workload {
         target: &Program,
         check: LossCheck,
     ) -> Result<Result<Transfer, MigrationFailure>, RuntimeError> {
-        let mut migration = Migration::new(&self.program, target, &self.key);
+        let source = self.get_program().clone();
+        let mut migration = Migration::new(&source, target, &self.key);
         let result = migration.transfer_state(&mut self.instance, self.timers.get_count(), check);
         self.replay_cost.gas += migration.get_gas_used();
         result
@@ -272,10 +267,10 @@ impl Workload {
         gas_allowance: u64,
         output_allowance_bytes: usize,
     ) -> Result<Option<Vec<u8>>, QueryError> {
-        if !self.program.get_module().has_entry(Entry::Query) {
+        if !self.get_program().get_module().has_entry(Entry::Query) {
             return Err(QueryError::NotExported);
         }
-        let limits = &self.program.get_deployment().limits;
+        let limits = &self.get_program().get_deployment().limits;
         let full = compute_state_budget(limits, self.get_memory_bytes() + argument.len());
         let mut budget = full.apply_allowance(gas_allowance, self.get_memory_bytes());
         budget.output_bytes = full.output_bytes.min(output_allowance_bytes as _);
@@ -298,18 +293,19 @@ impl Workload {
 
     /// Returns what the guest's `export_state` emits, or `None` if it is absent or fails.
     pub fn export_state(&mut self) -> Result<Option<Vec<u8>>, RuntimeError> {
-        if !self.program.get_module().has_entry(Entry::ExportState) {
+        if !self.get_program().get_module().has_entry(Entry::ExportState) {
             return Ok(None);
         }
-        let budget =
-            compute_state_budget(&self.program.get_deployment().limits, self.get_memory_bytes());
+        let budget = compute_state_budget(
+            &self.get_program().get_deployment().limits,
+            self.get_memory_bytes(),
+        );
         Ok(self.run_and_roll_back(Entry::ExportState, &[], budget)?.ok())
     }
 
     fn copy_state(&mut self) -> CapturedSnapshot {
-        let mut capture =
-            Capture::new(&mut self.instance, &self.program, self.position, self.timers.clone());
-        capture.scan_pages(self.instance.get_memory(), usize::MAX);
+        let mut capture = Capture::new(&self.instance, self.position, self.timers.clone());
+        capture.scan_pages(&self.instance, usize::MAX);
         capture.into_snapshot()
     }
 
@@ -322,6 +318,12 @@ impl Workload {
     #[inline]
     pub fn get_memory_bytes(&self) -> usize {
         self.instance.get_memory_bytes()
+    }
+
+    /// Estimates the RAM that the guest's linear memory takes.
+    #[inline]
+    pub fn estimate_resident_bytes(&self) -> usize {
+        self.instance.estimate_resident_bytes()
     }
 
     /// Estimates the CPU time to capture and encode a snapshot. A restore costs about the same.
@@ -337,18 +339,14 @@ impl Workload {
     pub fn begin_snapshot(&mut self) {
         assert_eq!(self.position.timer_count, 0, "a snapshot is taken between two inputs");
         self.replay_cost = ReplayCost::default();
-        self.capture = Some(Box::new(Capture::new(
-            &mut self.instance,
-            &self.program,
-            self.position,
-            self.timers.clone(),
-        )));
+        self.capture =
+            Some(Box::new(Capture::new(&self.instance, self.position, self.timers.clone())));
     }
 
     /// Scans up to `budget_bytes` of memory and returns the capture when it is complete. Returns
     /// `None` if it is incomplete or if no capture is in progress.
     pub fn continue_snapshot(&mut self, budget_bytes: usize) -> Option<CapturedSnapshot> {
-        self.capture.as_mut()?.scan_pages(self.instance.get_memory(), budget_bytes);
+        self.capture.as_mut()?.scan_pages(&self.instance, budget_bytes);
         self.capture.take_if(|capture| capture.is_complete()).map(|capture| capture.into_snapshot())
     }
 

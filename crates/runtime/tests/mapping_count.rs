@@ -7,7 +7,8 @@ fn count_mappings() -> usize {
     std::fs::read_to_string("/proc/self/maps").unwrap().lines().count()
 }
 
-/// Emits two bytes, one from each end of its data, then overwrites the first with the input.
+/// Emits two bytes, one from each end of its data, then overwrites the first with the input. The
+/// fill makes the memory dense.
 fn build_module(data_segments: &str) -> String {
     format!(
         r#"(module (import "tailfold" "read" (func $read (param i32)))
@@ -16,6 +17,7 @@ fn build_module(data_segments: &str) -> String {
         (func (export "apply") (param i32 i64 i64)
             (call $emit (i32.const 5000) (i32.const 1))
             (call $emit (i32.const 40000) (i32.const 1))
+            (memory.fill (i32.const 49152) (i32.const 1) (i32.const 8192))
             (call $read (i32.const 5000))))"#
     )
 }

@@ -149,7 +149,7 @@ impl Profile {
             memory_bytes: usize::MAX,
             agent: AgentConfig {
                 idle_timeout_ms: scheduler.draw_item(&[500, 600_000]),
-                max_instance_bytes: scheduler.draw_item(&[1 << 20, 1 << 30, 1 << 30]),
+                max_instance_bytes: scheduler.draw_item(&[64 << 10, 1 << 30, 1 << 30]),
                 max_buffered_input_bytes: scheduler.draw_item(&[1 << 10, 1 << 20]),
                 standby_threshold_us: scheduler.draw_item(&[0, 50_000]),
                 max_snapshot_interval_inputs: scheduler.draw_item(&[3, 20, 1_000]),

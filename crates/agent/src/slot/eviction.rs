@@ -13,20 +13,13 @@ use crate::{
 
 /// An unassigned instance stays this long, in case its workload returns.
 const RELEASED_TIMEOUT: Duration = Duration::from_secs(30);
-/// The engine's structures and the uncommitted results of one instance.
-const INSTANCE_OVERHEAD_BYTES: usize = 4 << 10;
+/// An instance's own fields and the buffers of its uncommitted results.
+const INSTANCE_OVERHEAD_BYTES: usize = 2 << 10;
 /// The entries of one pending timer in both of its indexes, whose nodes can be half empty.
 const TIMER_BYTES: usize = 160;
 
-/// A memory of this size is mostly stack, shared constants and unused heap.
-const SPARSE_MEMORY_BYTES: usize = 256 << 10;
 /// With its queue of inputs, its position and its queue entries.
 const SLOT_BYTES: usize = 2 * size_of::<Slot>();
-
-#[inline]
-fn estimate_resident_bytes(memory_bytes: usize) -> usize {
-    INSTANCE_OVERHEAD_BYTES + memory_bytes - memory_bytes.min(SPARSE_MEMORY_BYTES) / 4 * 3
-}
 
 impl Slot {
     pub(super) fn discard_instance(&mut self, scope: &mut Scope<'_>) {
@@ -48,7 +41,7 @@ impl Slot {
     }
 
     /// Evicts an instance that was restored for bulk work once that has committed. A wake-up of
-    /// many workloads then reuses a few memories, and displaces no instance of a live workload.
+    /// many workloads then displaces no instance of a live workload.
     pub(super) fn end_probation(&mut self, scope: &mut Scope<'_>) {
         if self.residency == Residency::Probation
             && self.is_owner()
@@ -59,7 +52,6 @@ impl Slot {
             && self.get_instance().is_some()
         {
             self.evict(scope);
-            scope.host.recycled_instances.extend(scope.host.discarded_instances.pop());
             self.residency = Residency::AfterProbation;
         }
     }
@@ -77,7 +69,8 @@ impl Slot {
         let mut restore_bytes = 0;
         let (instance_bytes, result_bytes) = match &self.instance {
             InstanceState::Present(instance) => (
-                estimate_resident_bytes(instance.workload.get_memory_bytes())
+                INSTANCE_OVERHEAD_BYTES
+                    + instance.workload.estimate_resident_bytes()
                     + instance.workload.get_timers().get_count() * TIMER_BYTES,
                 instance.results.get_size_bytes() * usize::from(self.is_owner()),
             ),

@@ -89,9 +89,9 @@ impl Slot {
             return WakeCondition::InstanceMemory;
         }
         let is_small = size_bytes <= MAX_SMALL_RESTORE_BYTES;
-        let tier = match program.has_start_function() || !is_small {
-            true => Some(Tier::Short),
-            false => (!is_new).then_some(Tier::Restore),
+        let tier = match is_small {
+            true => (!is_new).then_some(Tier::Restore),
+            false => Some(Tier::Short),
         };
         let request = match tier.map(|tier| self.request_job(scope, tier, size_bytes)) {
             Some(None) => return WakeCondition::Event,

@@ -24,7 +24,7 @@ impl LatestState {
         for program in path {
             let check = LossCheck::from_target(program);
             if let Ok((migrated, None)) = workload.migrate_copy(program, check)? {
-                std::mem::replace(&mut workload, migrated).recycle_instance()?;
+                workload = migrated;
             }
         }
         Ok(Self { key, workload })
@@ -50,7 +50,6 @@ impl LatestState {
                 if compares_queries {
                     self.compare_queries(&mut migrated, &mut report)?;
                 }
-                migrated.recycle_instance()?;
             }
             Err(failure) => {
                 let detail = failure.detail.map(|detail| format!("import_state failed: {detail}"));
@@ -59,7 +58,6 @@ impl LatestState {
                 report.failed_migrations.push(FailedMigration { key: self.key, reason });
             }
         }
-        self.workload.recycle_instance()?;
         Ok(report)
     }
 
@@ -105,10 +103,9 @@ impl LatestState {
     fn query_initial_state(&self) -> Result<Option<Vec<u8>>, RuntimeError> {
         let mut initial = Workload::new(self.workload.get_program())?;
         initial.set_key(self.key.as_str());
-        let answer = match initial.run_query(&[]) {
-            Err(QueryError::Runtime(error)) => return Err(error),
-            result => result.ok(),
-        };
-        initial.recycle_instance().map(|()| answer)
+        match initial.run_query(&[]) {
+            Err(QueryError::Runtime(error)) => Err(error),
+            result => Ok(result.ok()),
+        }
     }
 }

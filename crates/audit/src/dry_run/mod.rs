@@ -196,7 +196,7 @@ async fn check_workload(
         return Ok(DryRunReport { compared_workload_count: 1, ..report });
     }
     let job =
-        Trial::prepare_replay(plan, &history).await?.add_step(|trial| Ok(trial.finish_replay()?));
+        Trial::prepare_replay(plan, &history).await?.add_step(|trial| Ok(trial.finish_replay()));
     let candidate = plan.candidate.clone();
     let job = (plan.prepare_latest_state(&history, job).await?)
         .add_step(move |(state, replay)| Ok((replay, state.check_migration(&candidate, true)?)));

@@ -71,11 +71,8 @@ impl Trial {
     }
 
     /// Returns the real state at the end of the period, and the findings about its inputs.
-    pub fn finish_replay(self) -> Result<(Replay, DryRunReport), RuntimeError> {
-        if let Candidate::Running(candidate) = self.candidate {
-            candidate.workload.recycle_instance()?;
-        }
-        Ok((self.baseline, self.report))
+    pub fn finish_replay(self) -> (Replay, DryRunReport) {
+        (self.baseline, self.report)
     }
 
     fn fold_span(&mut self, span: &Span) -> Result<(), AuditError> {
@@ -109,7 +106,7 @@ impl Trial {
             let result = source.migrate_copy(program, LossCheck::Skip)?;
             has_migrated = result.is_ok();
             if let Ok((migrated, _)) = result {
-                state.replace(migrated).map(Workload::recycle_instance).transpose()?;
+                state = Some(migrated);
             }
         }
         if let Some(workload) = state.filter(|_| has_migrated) {

@@ -128,8 +128,6 @@ impl Migration<'_> {
         &mut self,
         mut instance: Instance,
     ) -> Result<Option<Vec<u8>>, RuntimeError> {
-        let state = self.export_state(&mut instance)?.ok();
-        self.source.recycle_instance(instance)?;
-        Ok(state)
+        Ok(self.export_state(&mut instance)?.ok())
     }
 }

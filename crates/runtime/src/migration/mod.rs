@@ -213,7 +213,10 @@ impl<'a> Migration<'a> {
         let result = instance.run_call(&mut call, entry, state.len() as u64, 0)?;
         self.gas_used += result.gas_used;
         Ok(match result.fault {
-            None => Ok(instance),
+            None => {
+                instance.commit_call(&mut call)?;
+                Ok(instance)
+            }
             Some(fault) => Err(MigrationFailure {
                 reason: format!("import_state failed: {fault}"),
                 detail: call.find_abort_detail(),

@@ -10,29 +10,22 @@ use std::collections::BTreeMap;
 use tailfold_protocol::step::Position;
 
 use super::format::{CapturedSnapshot, Header, PAGES_PER_CHUNK, PageGroup};
-use crate::{
-    PAGE_BYTES, PendingTimers, Program, instance::Instance, region::is_zero_page, undo::UndoLog,
-};
+use crate::{PAGE_BYTES, PendingTimers, instance::Instance, undo::UndoLog};
 
 pub struct Capture {
     snapshot: CapturedSnapshot,
-    program: Program,
     next_page: usize,
     /// The original content of the unscanned pages that inputs have written.
-    overwritten_pages: BTreeMap<usize, Box<[u8]>>,
+    overwritten_pages: BTreeMap<usize, Vec<u8>>,
 }
 
 impl Capture {
-    pub fn new(
-        instance: &mut Instance,
-        program: &Program,
-        position: Position,
-        timers: PendingTimers,
-    ) -> Self {
+    pub fn new(instance: &Instance, position: Position, timers: PendingTimers) -> Self {
+        let program = instance.get_program();
         let header = Header {
             module_hash: program.get_deployment().module_hash,
             memory_bytes: instance.get_memory_bytes() as u64,
-            globals: instance.read_globals(program.get_module()),
+            globals: instance.get_globals().to_vec(),
         };
         let running_deployment = program.get_deployment().id;
         Self {
@@ -43,7 +36,6 @@ impl Capture {
                 groups: Vec::new(),
                 timers,
             },
-            program: program.clone(),
             next_page: 0,
             overwritten_pages: BTreeMap::new(),
         }
@@ -67,18 +59,17 @@ impl Capture {
         }
     }
 
-    /// Scans up to `budget_bytes` of `memory`, and at least one page.
-    pub fn scan_pages(&mut self, memory: &[u8], budget_bytes: usize) {
+    /// Scans up to `budget_bytes` of the memory of `instance`, and at least one page.
+    pub fn scan_pages(&mut self, instance: &Instance, budget_bytes: usize) {
         let end_page =
             self.get_page_count().min(self.next_page + (budget_bytes / PAGE_BYTES).max(1));
         for page in self.next_page..end_page {
-            let overwritten = self.overwritten_pages.remove(&page);
-            let content =
-                overwritten.as_deref().unwrap_or(&memory[page * PAGE_BYTES..][..PAGE_BYTES]);
-            let initial = self.program.get_initial_page(page);
-            if initial.map_or_else(|| is_zero_page(content), |initial| initial == content) {
-                continue;
-            }
+            let initial = instance.get_program().get_initial_memory().get_page(page);
+            let changed = match self.overwritten_pages.remove(&page) {
+                Some(content) => (content != initial).then_some(content.into()),
+                None => instance.read_changed_page(page),
+            };
+            let Some(content) = changed else { continue };
             let (groups, index) = (&mut self.snapshot.groups, (page / PAGES_PER_CHUNK) as u32);
             if groups.last().is_none_or(|group| group.index != index) {
                 // A state that fills its previous group probably fills this one too.
@@ -86,7 +77,7 @@ impl Capture {
                     Vec::with_capacity(groups.last().map_or(0, |group| group.differences.len()));
                 groups.push(PageGroup { index, page_mask: 0, differences });
             }
-            groups.last_mut().expect("a group was added").add_page(page, content, initial);
+            groups.last_mut().expect("a group was added").add_page(page, &content, initial);
         }
         self.next_page = end_page;
     }

@@ -61,24 +61,26 @@ fn xor_bytes(target: &mut [u8], source: &[u8]) {
 
 impl PageGroup {
     /// Adds `page`, which follows the group's other pages.
-    pub fn add_page(&mut self, page: usize, content: &[u8], initial: Option<&[u8]>) {
+    pub fn add_page(&mut self, page: usize, content: &[u8], initial: &[u8]) {
         self.page_mask |= 1 << (page % PAGES_PER_CHUNK);
         let start = self.differences.len();
         self.differences.extend_from_slice(content);
-        xor_bytes(&mut self.differences[start..], initial.unwrap_or_default());
+        xor_bytes(&mut self.differences[start..], initial);
     }
 
-    fn write_pages(&self, memory: &mut [u8], program: &Program) -> Result<(), String> {
+    fn write_pages(mut self, instance: &mut Instance) -> Result<(), RuntimeError> {
+        use RuntimeError::InvalidSnapshot;
         if self.differences.len() != self.page_mask.count_ones() as usize * PAGE_BYTES {
-            return Err(format!("group {} has the wrong size", self.index));
+            return Err(InvalidSnapshot(format!("group {} has the wrong size", self.index)));
         }
         let bits = (0..u64::BITS as usize).filter(|bit| self.page_mask >> bit & 1 == 1);
-        for (bit, difference) in bits.zip(self.differences.chunks_exact(PAGE_BYTES)) {
+        for (bit, content) in bits.zip(self.differences.as_chunks_mut().0) {
             let page = self.index as usize * PAGES_PER_CHUNK + bit;
-            let target = memory.get_mut(page * PAGE_BYTES..(page + 1) * PAGE_BYTES);
-            let target = target.ok_or_else(|| format!("page {page} is outside the memory"))?;
-            target.copy_from_slice(difference);
-            xor_bytes(target, program.get_initial_page(page).unwrap_or_default());
+            if page >= instance.get_memory_bytes() / PAGE_BYTES {
+                return Err(InvalidSnapshot(format!("page {page} is outside the memory")));
+            }
+            xor_bytes(content, instance.get_program().get_initial_memory().get_page(page));
+            instance.write_page(page, content)?;
         }
         Ok(())
     }
@@ -200,16 +202,15 @@ fn create_instance(program: &Program, header: &Header) -> Result<Instance, Runti
         let (expected, actual) = (header.module_hash, deployment.module_hash);
         return Err(RuntimeError::ModuleMismatch { expected, actual });
     }
-    let mut instance = program.create_instance()?;
     let valid_sizes =
-        instance.get_memory_bytes() as u64..=compute_max_memory_bytes(&deployment.limits);
+        program.get_initial_memory_bytes() as u64..=compute_max_memory_bytes(&deployment.limits);
     let memory_bytes = header.memory_bytes;
     if !valid_sizes.contains(&memory_bytes) || !memory_bytes.is_multiple_of(WASM_PAGE_BYTES as u64)
     {
         return Err(RuntimeError::InvalidSnapshot(format!("memory_bytes={memory_bytes}")));
     }
-    instance.grow_memory(memory_bytes as usize - instance.get_memory_bytes())?;
-    instance.write_globals(program.get_module(), &header.globals)?;
+    let mut instance = Instance::new(program, memory_bytes as usize)?;
+    instance.set_globals(&header.globals)?;
     Ok(instance)
 }
 
@@ -255,7 +256,7 @@ pub fn restore_instance(
     for group in std::iter::once(Ok(first_group)).chain(decoded.map(|chunk| Ok(chunk?.1))) {
         if let Some(group) = group.map_err(InvalidSnapshot)? {
             hasher.add_group(&group);
-            group.write_pages(instance.get_memory_mut(), program).map_err(InvalidSnapshot)?;
+            group.write_pages(&mut instance)?;
         }
     }
     let (expected, actual) = (manifest.state_digest, hasher.finish(&timers));

@@ -144,7 +144,7 @@ impl Workload {
             }
         };
         let header = chain::encode_input_header(&self.position.chain_hash, &record);
-        let full = compute_input_budget(&self.program.get_deployment().limits);
+        let full = compute_input_budget(&self.get_program().get_deployment().limits);
         let budget = full.apply_allowance(gas_allowance, self.get_memory_bytes());
         let mut call = Call::new(&header, record.data, budget)?;
         let timer_id = timer.map(|timer| timer.timer_id);
@@ -165,8 +165,8 @@ impl Workload {
                 return Ok(Some(self.advance_position(&call, (input, timer), outcome)));
             }
         };
-        if self.program.has_effect_imports() {
-            call.effects.begin_input(&self.program, &self.key, cause);
+        if self.get_program().has_effect_imports() {
+            call.effects.begin_input(self.get_program(), &self.key, cause);
         }
         let mut result = self.instance.run_call(&mut call, entry, offset.0, record.timestamp.0)?;
         let has_v3_rules = full.sandbox_version >= FormatVersion::V3;
@@ -196,6 +196,7 @@ impl Workload {
                 self.instance.flush_undo_log(&mut call)?;
                 capture.preserve_pages(&call.undo_log);
             }
+            self.instance.commit_call(&mut call)?;
             fired_timer.into_iter().for_each(|timer_id| self.timers.remove_timer(timer_id));
             let mut outcome =
                 InputOutcome { output_count: call.output_count, ..Default::default() };
@@ -235,7 +236,7 @@ impl Workload {
             Some(InputCause::Timer { timer_id, deadline, .. })
                 if is_due_timer || self.timers.is_fired_by_input(timer_id, deadline) =>
             {
-                let fault = if !self.program.has_timer_handler() {
+                let fault = if !self.get_program().has_timer_handler() {
                     Fault::Trap("the module does not export `handle_timer`")
                 } else if timer_index >= Some(MAX_TIMERS_PER_INPUT) {
                     Fault::Trap("2147483648 timers have fired before one input")

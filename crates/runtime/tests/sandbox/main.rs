@@ -9,6 +9,7 @@ mod migration;
 mod rejection;
 mod sdk;
 mod snapshot;
+mod sparse_memory;
 mod state_loss;
 mod timers;
 mod validation;
