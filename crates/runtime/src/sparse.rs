@@ -196,8 +196,9 @@ impl ScratchMemory {
         let Self { memory, loaded_lines, written_lines, line_states, .. } = self;
         let (bytes, cursor) = (memory.get_bytes(), call.undo_cursor);
         call.undo_log.visit_writes(cursor, bytes.len(), |range| {
-            for index in range.start / LINE_BYTES..range.end.div_ceil(LINE_BYTES) {
-                if !std::mem::replace(&mut line_states[index].is_written, true) {
+            let lines = range.start / LINE_BYTES..range.end.div_ceil(LINE_BYTES);
+            for (index, state) in lines.clone().zip(&mut line_states[lines]) {
+                if !std::mem::replace(&mut state.is_written, true) {
                     written_lines.push(index as u16);
                 }
             }
