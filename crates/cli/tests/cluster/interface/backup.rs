@@ -370,19 +370,22 @@ async fn a_verified_cluster_restores_its_earliest_time_without_its_source() {
         ArchiveConfig { after_seconds: Some(1), ..create_directory_archive(archive.path()) };
     let mut fixture = Fixture::start_with(|options| options.settings.archive = Some(config)).await;
     append_keyed(&fixture, "a").await;
+    let source = get_cluster_directory(&fixture, &archive);
+    let shard = fixture.get(WORKLOAD).await.parse_json()["shard"].as_u64().unwrap();
+    let count_checkpoints = || find_objects(&source, &format!("shard-{shard}/checkpoints/")).len();
+    // Each election causes a checkpoint.
+    let upload_checkpoint = async |fixture: &mut Fixture| {
+        fixture.cluster.kill_nodes();
+        let previous_count = count_checkpoints();
+        fixture.cluster.start_nodes().and_then(|()| fixture.cluster.wait_until_ready()).unwrap();
+        let is_uploaded = async || count_checkpoints() > previous_count;
+        wait_until("the shard has uploaded a checkpoint", is_uploaded).await.unwrap();
+    };
+    upload_checkpoint(&mut fixture).await;
     // A restored cluster always inherits an archived segment. It inherits another file only if its
     // first checkpoint precedes the end of its download.
     wait_until_archived(&fixture).await;
-    // The election's checkpoint names the segment.
-    fixture.cluster.kill_nodes();
-    fixture.cluster.start_nodes().and_then(|()| fixture.cluster.wait_until_ready()).unwrap();
-    let source = get_cluster_directory(&fixture, &archive);
-    let has_file = async || {
-        find_objects(&source, "/shard-")
-            .iter()
-            .any(|path| path.to_string_lossy().contains("/files/"))
-    };
-    wait_until("a shard has uploaded a file", has_file).await.unwrap();
+    upload_checkpoint(&mut fixture).await;
     fixture.run_command("backup verify", "").await.get_text();
     fixture.restore_cluster(None, Some(create_directory_archive(archive.path()))).await;
     wait_until_independent(&fixture).await;

@@ -86,6 +86,15 @@ impl Fixture {
         std::mem::replace(&mut self.cluster, cluster)
     }
 
+    /// Returns the current time, once the shard of the workload at `path` stamps no earlier one. A
+    /// shard's time can lag behind the clock.
+    pub async fn fetch_past_time(&self, path: &str) -> Timestamp {
+        let time = Timestamp(jiff::Timestamp::now().as_microsecond());
+        let is_past = async || self.get(&format!("{path}/state?time={time}")).await.status == 200;
+        wait_until("the shard has passed the time", is_past).await.unwrap();
+        time
+    }
+
     /// `target` is a method and a path, such as `GET /v1/status`.
     pub fn build_request(&self, target: &str) -> RequestBuilder {
         let (method, path) = target.split_once(' ').unwrap();

@@ -76,7 +76,7 @@ async fn resends_precede_the_timers_that_became_due_after_the_restored_time() {
     for key in ["abandoned", "held"] {
         append_action(&fixture, key, "authorize").await;
     }
-    let time = Timestamp(jiff::Timestamp::now().as_microsecond());
+    let time = fixture.fetch_past_time("/v1/apps/payments/workloads/shop").await;
     append_action(&fixture, "shop", "capture").await;
     let has_expired =
         async |fixture: &Fixture| read_outputs(fixture, "abandoned").await == "expired\n";
