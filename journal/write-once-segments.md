@@ -55,3 +55,7 @@ None brings the uploads to the goal of 380 bytes, and each takes the CPU further
 Neither change touches elections, the retained log, the seals or the backup's checkpoints, so a restart and a restore replay the same
 entries. Under a short horizon, a takeover searches more segments, of which fewer list all tails. A checkpoint transfer finds more
 files that the receiver already has.
+
+A log node that froze for 20 s at 250,000 inputs/s of 384 bytes installed no checkpoint, in one run before and one after the changes.
+Another run after them, on an overloaded machine, had 16 further elections and installed 16 checkpoints. The probable cause is that only
+a leader keeps a long tail, so its successor lacks the start of the freeze.
