@@ -76,7 +76,7 @@ authorization, so it was not built. Copies (9%), applying (7%), LZ4 compression 
 The allocator asks for huge pages at its first allocation, so the process suspends them before it parses its arguments. With 12
 agents that changed nothing measurable: CPU 13.9 with them, 14.1 without. Starting every application wide would cost a
 cluster of 300 agents half as much CPU again, so only one with over 3,000 workloads in a shard spreads early. That recovers less than
-half of what the widest spread does, and neither reaches 0.1.0. The remaining memory was not traced.
+half of what the widest spread does, and neither reaches 0.1.0. [sparse-memory.md](sparse-memory.md) traces the remaining memory.
 
 ## The result
 
