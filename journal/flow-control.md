@@ -21,7 +21,7 @@ any busy application. The price is that a flood of such records can write 64 MiB
 
 In 5 s beside 250,000 inputs/s, the neighbor loads saved as much as under release 0.2: 63 large records against 61, and 225,000 new
 keys against 230,000. Beside 2,000 inputs/s they saved 522 large records against 60, and the ledger's p99 was several times higher.
-Each is one run on a busy host. `MAX_RATE_FACTOR` sets that trade-off, and no quiet machine has measured it.
+Each is one run on a busy host. `MAX_RATE_FACTOR` sets that trade-off.
 
 ## Messages
 
@@ -66,3 +66,14 @@ back on commit 52b60bd, the line of `InputQueue::push` that takes the tenant of 
 - The first version decoded every held step again at each check, every 20 ms. It now keeps what the step needs.
 - The result was expected to be smaller than the limits that it replaced. Those shrank from 1,794 to about 1,690 lines, and the held
   steps, the receivers' reports and the shares of memory added about 500.
+
+## Store backlogs and consumer groups
+
+A backlog of flushes stopped every application. Admitting all but the heaviest writer was rejected: two applications would take
+turns at being the lighter one, and fill the memory. The heaviest now waits one seal earlier, and the limit for all stays. Its gain
+is not measured.
+
+Consumer groups count as buffers and not as tables, because an application at its limit of workloads must still rebalance.
+
+On a quiet machine, `MAX_RATE_FACTOR` lets large records save 427 instead of 54, and costs a neighbor with 2,000 inputs/s a p99 of
+39 ms against 3.6, and a stall of 65 ms. It stays.

@@ -48,5 +48,30 @@ The last one keeps the thread count and the rule that each flow can start a job 
 | 3782331778 | 484 to 575; 635 | 322 to 375; 725 |
 
 There are two runs before and one after, and other changes lie between them. The third seed's inputs take 72 µs, so they run on the
-event loop, where the queue does not apply. Of 32 further seeds, one exceeded 500 ms: 872752856, with 643 ms. What remains of
-these four stalls is unexplained.
+event loop, where the queue does not apply. Of 32 further seeds, one exceeded 500 ms: 872752856, with 643 ms.
+
+## Their causes
+
+The CPU time of each thread in every 250 ms showed event loops at 99% beside idle guest threads. The figures are single runs on
+two machines, and one seed's stall varies by a factor of three on the same code.
+
+| Cause | Change | Longest stall, ms |
+|---|---|---|
+| Inputs below 200 µs ran only on the event loop | A queued input of 40 µs or more takes a free guest thread | 3782331778: 446 and 1,393 to 214, with the next row and a bound of 20 µs |
+| A poll's budget was divided among all connected shards, most of which had no work. Restores, snapshots and job results waited behind arriving inputs | Each queue may use half | Not measured alone |
+| A burst probably waited for the restore of a 26 MiB state, which the owner and the standby both evict when idle | Such a state is evicted only for memory | 77972679: 580 to 99 |
+| The mixed profile's producers dialed their lanes in its first second | The benchmark connects them first. This changes the method, not the product | The first second's p99: 104 to 141 ms, then 37 to 76 |
+
+With a bound of 20 µs, every trap went to a job, and a scenario test's agent no longer reported saturation.
+
+## 100 fresh seeds
+
+[Six exceeded 500 ms](../docs/performance.md#random-traffic). In four, the stalled application was migrating. A migration runs at a
+workload's next input, so uniform traffic asks for nearly all of them within two seconds, from two guest threads on each agent.
+Migrating idle workloads ahead of their inputs is not tried.
+
+While the host withheld 3.4 cores on average, 3881828114 stalled for 3.9 s, against 320 ms on a quiet one. TLB shootdowns were 45% of
+the time for freeing instances, and they wait for descheduled processors, which probably explains it.
+
+A minute at 4.4 million inputs/s fell to half of the capacity for 23 s. The cause is not known. Merges are the suspect, because
+three nodes share one disk.
