@@ -54,6 +54,9 @@ still reads objects at its fixed rate. Only the chosen design was built.
 | **One object for each shard, with the hashes of the last 256 verified names and tags** | Nothing is deleted, and it needs no conditional write or checksum: a lost or damaged receipt only causes a read-back |
 | The store's own checksums | The manifest has only XXH3, so each replica would compute a second checksum from its file, part by part. Stores without them need the read-back anyway |
 
+With 1.24 million inputs, a horizon of 2 minutes and `--archive-after 5s`, MinIO sent 94.7 MB for 34 stubs before the change, and
+33.2 MB for 36 after it. Each is one run, which ended before the first scrub.
+
 A tag does not reveal damage at rest. Before, a follower that archived later than the leader would have repaired damage from
 that interval, which is normally about a second. Under a leader of 0.2, followers archive 10 minutes late.
 

@@ -59,3 +59,6 @@ files that the receiver already has.
 A log node that froze for 20 s at 250,000 inputs/s of 384 bytes installed no checkpoint, in one run before and one after the changes.
 Another run after them, on an overloaded machine, had 16 further elections and installed 16 checkpoints. The probable cause is that only
 a leader keeps a long tail, so its successor lacks the start of the freeze.
+
+One restore of 2.9 million inputs with the default horizon saved new inputs after 3.0 s and had processed them after 6.4 s, against 3.2 and
+7.0 s before the changes.
