@@ -95,6 +95,34 @@ not compared on one. An input costs 9.6 CPU there against 7.6 in 0.1.0, and that
 A start at 1,250,000 inputs/s had a p99 of 104 ms in the second of the transfers, and 34 to 39 ms afterwards. A leader that froze
 for 1 s at 250,000 inputs/s stalled output for 402 and 462 ms, against 404 and 390 ms in 0.2, and for 465 ms at 1,250,000.
 
+## What an interval still costs
+
+Three alternating runs of 6 s on an uncontended host, at commit 52b60bd:
+
+| Inputs/s | 0.2: CPU | Now | 0.2: p99 ms | Now |
+|---|---|---|---|---|
+| 25,000 | 112, 106, 125 | 84, 93, 93 | 4.4, 4.1, 4.7 | 5.6, 5.9, 5.8 |
+| 250,000 | 23.0, 21.8, 24.0 | 16.3, 14.9, 16.3 | 7.8, 6.3, 7.6 | 9.7, 10.1, 10.2 |
+| 250,000, at 0.2's interval | | 23.8, 24.0, 25.5 | | 6.5, 6.6, 7.1 |
+
+The last two rows differ by 244 intervals a second, so an interval costs 8 to 9 ms of CPU, as it did in 0.2. Its 60 wake-ups
+explain 2.7 ms. Reaching 14 and 80 needs about a quarter less for each interval.
+
+One `perf record -g` of 3 s at 25,000 inputs/s, on a busy machine, shows candidates that need no new format. None was tried.
+
+| Work | Share of the threads' samples | Candidate |
+|---|---|---|
+| Lanes: sends | 19% | A poll flushes at up to four points, and each lane has its own connections |
+| Lanes: storing marks | 4.0% | Each durable write encodes the lane's marks and makes a `pwrite` |
+| Lanes: `poll_background` | 3.2% | Half is `update_charges`, which could run once in a tick |
+| Lanes: encoding hard states | 1.7% | Every write repeats the whole state |
+| Agents: reading the resident size from `/proc` | 3.4% | Keep the file open, or read it less often |
+| WAL threads: `sync_inode_metadata` | 9% | The write also waits for its inode. Only a new cluster was profiled |
+
+In the same profiles the threads of the [heap reserve](heap-reserve.md), including the benchmark's, had a quarter as many samples
+as the lanes, and a sixth at 250,000 inputs/s. Short runs therefore include CPU that a cluster with a steady heap may not need.
+The cause of the iterations of 10 ms is still unknown, so polling was not retried.
+
 ## Failover
 
 | Change | Effect |
