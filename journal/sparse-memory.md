@@ -47,6 +47,22 @@ One run of 4 s carried 2,000,000 inputs/s at a p99 of 40 ms and 9.9 CPU s per mi
 At 1,250,000 inputs/s the p99 was 108 ms against 987. A frozen agent with a sixth of the ledgers and 384-byte records gave a stall of
 585 ms against 455, but those runs had 14 and 6 hedges for one fault, so the effect on a takeover is not established.
 
+A dense memory after 1,024 consecutive calls brought a binary replay back to 0.7 and 1.0 µs in two runs. It is not merged.
+
+## Against 0.1.0
+
+Release builds alternated on a 32-vCPU machine that ran nothing else, with the data on its disk. They differ in much more than this
+change. No run had a violation.
+
+| | 0.1.0 | Now |
+|---|---|---|
+| 1,000 processes: GB; p99 ms; p99.9 ms | 18.0, 18.0, 17.8; 31, 20, 20; 59, 50, 37 | 14.4, 14.2, 14.4; 18, 13, 13; 110, 59, 22 |
+| Their elections | 1, 0, 1 | 4, 2, 0 |
+| 1,250,000 inputs/s: p99 ms; CPU s per million | 23, 24, 24; 8.9, 8.6, 8.6 | 14, 15, 15; 12.4, 12.0, 12.1 |
+
+One minute at 2,000,000 inputs/s kept up for 23 s, with a p99 of 51 to 181 ms in each second. It then fell 22 s behind without an
+election, and left 9.7 million inputs unsent. The cause was not traced. The first merges on the shared disk are a suspect.
+
 ## Where an input's time goes
 
 At 1,250,000 inputs/s, before the change, the lanes had 49% of the servers' samples, the agents 25% and the flushes 22%.
