@@ -451,6 +451,21 @@ reported four nodes as degraded 40 s after the fifth had recovered.
 
 Only the first check had corrupt files on separate machines. None had full disks, redrives, canaries or an upgrade from 0.1 there.
 
+## Release 0.3
+
+A model that wrote none of the release ran its own payment guest, with timers and messages, on one machine with three and with five
+replicas. Python, HTTP, command-line and Kafka clients ran beside `check-promises`, pauses, canaries and rollbacks. Nodes froze, were
+killed, lost disks, had files corrupted and moved their WAL. Four of the 11 runs began with a rolling upgrade from 0.2, and each ended
+with a restore. The recording was compared with a separate fold in Python.
+
+| Result | Detail |
+|---|---|
+| No lost, repeated or wrong record in 1.2 million inputs | The last four runs had the code of f5fa562 |
+| The Rust clients' longest stall was 0.6 s in the eight runs with mixed faults | **The Python client waited 12 s** beside a frozen gateway |
+| Sparse memories equal the earlier runtime | 40,000 inputs of a guest that writes, grows and traps at random gave the same outputs and digests |
+| **`status` called a cluster healthy whose agents were nearly full of 24 million timers** | They stayed within their budgets, and `pause` did not free that memory |
+| Twice, a frozen agent exited without a message | The harness's shell had exited, so the kernel sent SIGHUP to the orphaned process group |
+
 ## What this check does not show
 
 - The reference fold of the ledger is the ledger's own source code. The digest guest's reference is
