@@ -48,3 +48,9 @@ index. A mark names the last committed entry that the disk holds.
 
 The model has a leader's disk that stalls, resumes or loses its pending writes in a restart: 314,578 states. The first version of
 that model held every repeated reply of a stalled follower, and never ended.
+
+## Where an agent machine's stall goes
+
+The stall is the hedge timeout, which the hosts' own pauses raise from 20 ms to as much as 130, plus 50 ms or more of restores. A
+leader reads about 1,000 blocks from its disk for them. With 48 read threads instead of 8, the median of six freezes was 142 ms
+against 137, on another set of machines, so the pool keeps its size.

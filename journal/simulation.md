@@ -211,3 +211,12 @@ Each was diagnosed at the commit of its seed. A seed that passes on later code s
 | 1023008354 | A pause exempted a subscriber with a dead connection from catching up before the archive's outage | The run first waits for the subscribers |
 | 1121003695 | The task that fills the table of groups continued across a jump of 26 hours, and took the slot of a group that had expired in it | It stops at a jump |
 | 521000133, 522000153 | librdkafka renumbered a record after another topic's error, and a request was delayed by 11 days. No broker can recognize either retry | See [kafka-producer-errors.md](kafka-producer-errors.md) |
+
+### Open failures
+
+An interrupted sweep of about 60,000 seeds had two failures. Its code was that of a1c04f8 without 1680a16, up to small differences.
+
+| Seed | Failure |
+|---|---|
+| `kafka` 2105410306 | A record of a librdkafka producer with two topics is saved twice, through one gateway. The gateway sent `InvalidRecord` for one topic while the other's batch had an unknown outcome from an earlier connection, and the client renumbered that batch |
+| One of `restore` 2105015000 to 2105016599 | A report of an unreachable node and of replicas that do not vote. Not diagnosed |
