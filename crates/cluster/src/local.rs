@@ -3,7 +3,7 @@
 use std::{
     collections::BTreeMap,
     ffi::OsString,
-    fs::File,
+    fs::{File, TryLockError},
     path::{Path, PathBuf},
     process::ExitStatus,
     thread::sleep,
@@ -67,7 +67,7 @@ pub struct LocalCluster {
     client_config: ClientConfig,
     nodes: BTreeMap<NodeId, NodeProcess>,
     ports: PortAllocator,
-    _directory_lock: File,
+    directory_lock: File,
 }
 
 impl LocalCluster {
@@ -85,7 +85,10 @@ impl LocalCluster {
         tailfold_transport::raise_file_limit();
         files::create_private_directory(path)?;
         let lock = File::open(path).map_err(map_file_error("open", path))?;
-        lock.try_lock().map_err(|_| ClusterError::AlreadyRunning(path.to_owned()))?;
+        lock.try_lock().map_err(|error| match error {
+            TryLockError::WouldBlock => ClusterError::AlreadyRunning(path.to_owned()),
+            TryLockError::Error(error) => map_file_error("lock", path)(error).into(),
+        })?;
         // Its pids are out of date, and its presence means that the cluster is ready.
         let _ = std::fs::remove_file(path.join(CLUSTER_FILE));
         let mut ports = PortAllocator::new(options.base_port);
@@ -123,7 +126,7 @@ impl LocalCluster {
             directory,
             options,
             ports,
-            _directory_lock: lock,
+            directory_lock: lock,
         })
     }
 
@@ -359,6 +362,9 @@ impl LocalCluster {
 impl Drop for LocalCluster {
     fn drop(&mut self) {
         self.kill_nodes();
+        // Closing the file would not release the lock while a child that another thread has forked
+        // still holds a copy of the descriptor.
+        let _ = self.directory_lock.unlock();
     }
 }
 
@@ -379,4 +385,21 @@ fn stop_processes(mut processes: Vec<&mut NodeProcess>) {
         processes.retain_mut(|process| process.reap_process().is_none());
     }
     processes.into_iter().for_each(NodeProcess::kill_process);
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_dropped_cluster_reopens_while_a_copy_of_its_lock_descriptor_is_open() {
+        let directory = tempfile::tempdir().unwrap();
+        let open_cluster = || LocalCluster::open(directory.path(), LocalOptions::new("tailfold"));
+        let cluster = open_cluster().unwrap();
+        assert!(matches!(open_cluster(), Err(ClusterError::AlreadyRunning(_))));
+        // A forked child holds such a copy until its exec.
+        let _descriptor_copy = cluster.directory_lock.try_clone().unwrap();
+        drop(cluster);
+        open_cluster().unwrap();
+    }
 }

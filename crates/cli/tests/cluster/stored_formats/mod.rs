@@ -15,6 +15,7 @@ mod writer;
 
 use std::{
     collections::BTreeMap,
+    ffi::OsString,
     fs::{self, File},
     path::Path,
 };
@@ -41,6 +42,8 @@ const APP_PATH: &str = "/v1/apps/ledger";
 const LOG_NODE: NodeId = NodeId::new(Role::Log, 0);
 const SHARD_COUNT: u32 = 2;
 const YEAR_S: u64 = 365 * 24 * 60 * 60;
+/// Exceeds the default audit horizon and key lifetime, and precedes the deadlines of the timers.
+const CLOCK_OFFSET_S: i64 = 2 * YEAR_S as i64;
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 struct Request {
@@ -81,6 +84,17 @@ struct Expected {
     input_counts: BTreeMap<String, u64>,
     export_report: Value,
     exchanges: Vec<Exchange>,
+}
+
+impl Expected {
+    /// Returns the environment that sets the nodes' clocks to `offset_s` after the fixture's last payment.
+    fn build_clock_environment(&self, offset_s: i64) -> Result<Vec<(OsString, OsString)>> {
+        let values = self.exchanges.iter().flat_map(|exchange| &exchange.response);
+        let times = values.filter_map(|value| value["timestamp"].as_str()?.parse().ok());
+        let written_at: jiff::Timestamp = times.max().context("no response has a timestamp")?;
+        let offset_s = written_at.as_second() + offset_s - jiff::Timestamp::now().as_second();
+        Ok(vec![(CLOCK_OFFSET_VARIABLE.into(), offset_s.to_string().into())])
+    }
 }
 
 /// Returns the JSON values of a successful response.
@@ -185,17 +199,12 @@ async fn check_fixture(fixture: &Path, clock_offset_s: i64) -> Result<()> {
 
     let (directory, mut ports) = (tempfile::tempdir()?, PortAllocator::new(None));
     unpack_cluster(fixture, directory.path())?;
-    if clock_offset_s != 0 {
-        permit_fault_injection(directory.path())?;
-    }
+    permit_fault_injection(directory.path())?;
     let data_directory = directory.path().join("nodes/log-0/data");
     run_json_command(&format!("inspect --verify {}", data_directory.display())).await?;
     let options = LocalOptions {
         base_port: Some(ports.allocate_address()?.port()),
-        environment: Vec::from_iter(
-            (clock_offset_s != 0)
-                .then(|| (CLOCK_OFFSET_VARIABLE.into(), clock_offset_s.to_string().into())),
-        ),
+        environment: expected.build_clock_environment(clock_offset_s)?,
         ..create_options()
     };
     let cluster = LocalCluster::start(directory.path(), options)?;
@@ -207,7 +216,7 @@ async fn check_fixture(fixture: &Path, clock_offset_s: i64) -> Result<()> {
     .await?;
     // A cursor names the cluster id, which `unpack_cluster` replaced. `check_backup` covers it.
     expected.exchanges.retain(|exchange| !exchange.request.target.contains("cursor="));
-    check_cluster(&cluster, expected, clock_offset_s > 0).await
+    check_cluster(&cluster, expected, clock_offset_s > CLOCK_OFFSET_S).await
 }
 
 async fn check_cluster(
@@ -251,10 +260,13 @@ async fn check_backup(fixture: &Path) -> Result<()> {
     fs::rename(source.path().join("archive"), source.path().join(cluster_id))?;
     let archive = create_directory_archive(source.path());
     let request = RestoreRequest { archive, cluster_id: None, time: None };
-    let mut options = create_options();
+    let environment = expected.build_clock_environment(CLOCK_OFFSET_S)?;
+    let mut options = LocalOptions { environment, ..create_options() };
     // The archive's client has a runtime of its own, which cannot run inside the test's.
-    let restore = std::thread::spawn(move || prepare_restore(&request)).join().unwrap();
-    (options.settings.restore, options.settings.shard_count) = (Some(restore?), SHARD_COUNT);
+    let restore = std::thread::spawn(move || prepare_restore(&request)).join().unwrap()?;
+    // `--restore-from` copies the retention too.
+    options.settings.retention = restore.source_map.retention;
+    (options.settings.restore, options.settings.shard_count) = (Some(restore), SHARD_COUNT);
     options.settings.skips_restore_pause = true;
     let cluster = LocalCluster::start(directory.path(), options)?;
     // A restore replaces the tokens and extends the administration log.
@@ -262,14 +274,14 @@ async fn check_backup(fixture: &Path) -> Result<()> {
     check_cluster(&cluster, expected, false).await
 }
 
-/// The clock offsets show that the result does not depend on the date of the test run.
+/// The clocks are set relative to each fixture, so the date of the test run has no effect.
 #[tokio::test]
 async fn replays_every_committed_data_directory() -> Result<()> {
     let _permit = acquire_cluster_permit().await;
     let entries = fs::read_dir(FIXTURES_DIRECTORY)?.collect::<Result<Vec<_>, _>>()?;
     ensure!(!entries.is_empty(), "{FIXTURES_DIRECTORY} is empty");
     for fixture in entries.iter().map(fs::DirEntry::path) {
-        for offset_years in [0, -10, 100] {
+        for offset_years in [2, -10, 100] {
             let result = check_fixture(&fixture, offset_years * YEAR_S as i64).await;
             result.with_context(|| format!("fixture={fixture:?}, offset_years={offset_years}"))?;
         }
@@ -288,6 +300,6 @@ async fn replays_a_new_data_directory() -> Result<()> {
         None => directory.path().join("fixture"),
     };
     writer::write_fixture(&fixture).await?;
-    check_fixture(&fixture, 0).await?;
+    check_fixture(&fixture, CLOCK_OFFSET_S).await?;
     check_backup(&fixture).await
 }
