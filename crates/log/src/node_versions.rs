@@ -29,7 +29,8 @@ const REFUSAL_LIFETIME: Duration = Duration::from_secs(5);
 pub struct NodeVersions {
     /// The connections in the latest version, until that is active.
     current_connections: BTreeMap<ConnectionId, NodeId>,
-    outdated_connections: BTreeMap<ConnectionId, NodeId>,
+    /// The connections in an earlier version, with that version.
+    outdated_connections: BTreeMap<ConnectionId, (NodeId, FormatVersion)>,
     /// The connections that were dialed only to learn a version.
     probes: BTreeMap<NodeId, ConnectionId>,
     next_probe_at: MonotonicTime,
@@ -47,12 +48,14 @@ impl NodeVersions {
     ) {
         if peer.role == Role::Client || !network.is_established(connection) {
             return;
-        } else if network.get_wire_version(connection) < FormatVersion::LATEST {
-            self.outdated_connections.insert(connection, peer);
-            return;
         }
-        self.refusal_times.remove(&peer);
-        if map.active_version < FormatVersion::LATEST {
+        let version = network.get_wire_version(connection);
+        if !is_refused(map, version) {
+            self.refusal_times.remove(&peer);
+        }
+        if version < FormatVersion::LATEST {
+            self.outdated_connections.insert(connection, (peer, version));
+        } else if map.active_version < FormatVersion::LATEST {
             self.current_connections.insert(connection, peer);
         }
     }
@@ -65,16 +68,15 @@ impl NodeVersions {
 
     /// Forgets the connections that the lane closed itself, which have no `Disconnected` event.
     pub fn remove_closed_connections(&mut self, network: &dyn Network) {
-        for connections in [&mut self.current_connections, &mut self.outdated_connections] {
-            connections.retain(|connection, _| network.is_established(*connection));
-        }
+        self.current_connections.retain(|connection, _| network.is_established(*connection));
+        self.outdated_connections.retain(|connection, _| network.is_established(*connection));
     }
 
     /// Returns the error for a message on `connection` if its node lacks the active version.
     #[inline]
     pub fn find_refusal(&self, map: &ClusterMap, connection: ConnectionId) -> Option<Error> {
-        let node = self.outdated_connections.get(&connection)?;
-        describe_refusal(map, *node).map(Error::Unavailable)
+        let &(node, version) = self.outdated_connections.get(&connection)?;
+        describe_refusal(map, node, version).map(Error::Unavailable)
     }
 
     /// Returns the connections to close because their nodes lack the active version. A gateway's
@@ -87,19 +89,22 @@ impl NodeVersions {
         map: &ClusterMap,
     ) -> Vec<ConnectionId> {
         self.refusal_times.retain(|_, time| now < *time + REFUSAL_LIFETIME);
-        if self.outdated_connections.is_empty() || map.active_version == FormatVersion::V2 {
+        if !self.outdated_connections.values().any(|(_, version)| is_refused(map, *version)) {
             return Vec::new();
         }
         self.remove_closed_connections(network);
-        for node in self.outdated_connections.values() {
-            if self.refusal_times.insert(*node, now).is_none() {
-                describe_refusal(map, *node).inspect(|refusal| tracing::error!("{refusal}"));
+        for &(node, version) in self.outdated_connections.values() {
+            if is_refused(map, version) && self.refusal_times.insert(node, now).is_none() {
+                describe_refusal(map, node, version)
+                    .inspect(|refusal| tracing::error!("{refusal}"));
             }
         }
         if map.active_version == FormatVersion::V1 {
             return Vec::new();
         }
-        let closed = self.outdated_connections.extract_if(.., |_, node| node.role != Role::Gateway);
+        let closed = self.outdated_connections.extract_if(.., |_, (node, version)| {
+            is_refused(map, *version) && node.role != Role::Gateway
+        });
         closed.map(|(connection, _)| connection).collect()
     }
 
@@ -154,13 +159,20 @@ impl NodeVersions {
     }
 }
 
-/// Returns why `node`, which runs release 0.2, is refused, if it is.
-fn describe_refusal(map: &ClusterMap, node: NodeId) -> Option<String> {
+/// Returns whether a node whose connection has `wire_version` is refused.
+fn is_refused(map: &ClusterMap, wire_version: FormatVersion) -> bool {
     match map.active_version {
-        FormatVersion::V1 => Some(format!("{node} is refused while {VERSION_1_ADVICE}")),
-        FormatVersion::V2 => None,
-        version @ FormatVersion::V3 => Some(format!(
-            "{node} is refused because its release lacks format version {version}, which is active; upgrade it"
-        )),
+        FormatVersion::V1 => wire_version < FormatVersion::LATEST,
+        active_version => wire_version < active_version,
     }
+}
+
+/// Returns why `node`, whose connection has `wire_version`, is refused, if it is.
+fn describe_refusal(map: &ClusterMap, node: NodeId, wire_version: FormatVersion) -> Option<String> {
+    is_refused(map, wire_version).then(|| match map.active_version {
+        FormatVersion::V1 => format!("{node} is refused while {VERSION_1_ADVICE}"),
+        version => format!(
+            "{node} is refused because its release lacks format version {version}, which is active; upgrade it"
+        ),
+    })
 }

@@ -97,9 +97,9 @@ pub enum Error {
 impl Serialize for Error {
     fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
         let scope = Scope::get_current();
-        if scope.version < FormatVersion::V3
+        if scope.version < FormatVersion::LATEST
             && !scope.is_lossless
-            && let Some(substitute) = self.find_v2_substitute()
+            && let Some(substitute) = self.find_substitute(scope.version)
         {
             return Serialize::serialize(&substitute, serializer);
         }
@@ -124,14 +124,16 @@ impl<'a> Deserialize<'a> for Error {
 }
 
 impl Error {
-    /// Returns what a version 2 peer receives instead of a variant that it lacks: the same text, in
+    /// Returns what a peer of `version` receives instead of a variant that it lacks: the same text, in
     /// `Unavailable` or `Overloaded` if a client retries the error and in `InvalidRequest` if not.
-    fn find_v2_substitute(&self) -> Option<Self> {
+    fn find_substitute(&self, version: FormatVersion) -> Option<Self> {
         match self {
-            Self::ArchiveUnavailable(reason) => {
+            Self::ArchiveUnavailable(reason) if version < FormatVersion::V3 => {
                 Some(Self::Unavailable(format!("{ARCHIVE_UNAVAILABLE_PREFIX}{reason}")))
             }
-            Self::VersionNotActive { required, .. } if *required > FormatVersion::V2 => {
+            Self::VersionNotActive { required, .. }
+                if *required > version.max(FormatVersion::V2) =>
+            {
                 Some(Self::InvalidRequest(self.to_string()))
             }
             Self::NotLeader { .. }
@@ -158,6 +160,7 @@ impl Error {
             | Self::OutputLost { .. }
             | Self::InputLost { .. }
             | Self::ProducerRewound
+            | Self::ArchiveUnavailable(_)
             | Self::WorkloadPaused { .. } => None,
         }
     }

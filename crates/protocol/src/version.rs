@@ -5,10 +5,10 @@
 //!
 //! # Changing a format
 //!
-//! - A new field takes `#[serde(default, with = "since_v3")]`. Its default must mean version 2's
+//! - A new field takes `#[serde(default, with = "since_v4")]`. Its default must mean version 3's
 //!   behavior.
 //! - A new enum variant goes last. The codec refuses to encode it in an older version.
-//! - A new error names its substitute in `Error::find_v2_substitute`.
+//! - A new error names its substitute in `Error::find_substitute`.
 //! - A change in how entries apply needs an active version that has it: see
 //!   [`FormatVersion::require`].
 
@@ -37,15 +37,17 @@ pub enum FormatVersion {
     V2 = 2,
     /// Release 0.3.
     V3 = 3,
+    /// Release 0.4.
+    V4 = 4,
 }
 
 impl FormatVersion {
     /// The version of new clusters, and of every encoding that stays in memory.
-    pub const LATEST: Self = Self::V3;
+    pub const LATEST: Self = Self::V4;
     /// The oldest version of a connection and of a new entry. Older data only opens and replays.
     pub const OLDEST_LIVE: Self = Self::V2;
     /// The versions that this release reads and writes, oldest first.
-    pub const SUPPORTED: [Self; 3] = [Self::V1, Self::V2, Self::V3];
+    pub const SUPPORTED: [Self; 4] = [Self::V1, Self::V2, Self::V3, Self::V4];
 
     /// Refuses `feature` with [`Error::VersionNotActive`] unless `self`, the active version, is at
     /// least `required`. `feature` starts the error's sentence, as in "pausing a workload".
@@ -139,6 +141,7 @@ macro_rules! define_field_module {
 
 define_field_module!(since_v2, V2);
 define_field_module!(since_v3, V3);
+define_field_module!(since_v4, V4);
 
 /// For a field that reports a version. A peer receives at most the version of its connection,
 /// since it cannot decode a later one.

@@ -10,7 +10,7 @@ use crate::support::{BINARY, acquire_cluster_permit, run_json_command, wait_unti
 
 async fn wait_for_version(path: &Path, active: u8, pending_nodes: &[NodeId]) -> anyhow::Result<()> {
     let expected =
-        json!({"active": active, "latest": 3, "pending_nodes": pending_nodes, "refused_nodes": []});
+        json!({"active": active, "latest": 4, "pending_nodes": pending_nodes, "refused_nodes": []});
     wait_until(&format!("the status reports {expected}"), async || {
         let status = run_json_command(&format!("status --cluster {}", path.display())).await;
         status.is_ok_and(|status| status["format_version"] == expected)
@@ -37,10 +37,10 @@ async fn activation_waits_for_every_node_and_names_it() -> anyhow::Result<()> {
         wait_for_version(directory.path(), 2, &stopped[index..]).await?;
         cluster.start_node(*node, &[])?;
     }
-    wait_for_version(directory.path(), 3, &[]).await?;
+    wait_for_version(directory.path(), 4, &[]).await?;
     let client = tailfold_client::Client::connect(cluster.get_client_config()).await?;
     let records = client.read_admin_log(0, 100).await?;
-    let expected = "activated format version 3, which all 7 nodes support";
+    let expected = "activated format version 4, which all 7 nodes support";
     assert_eq!(records.iter().filter(|record| record.description == expected).count(), 1);
     Ok(())
 }

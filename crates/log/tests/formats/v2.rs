@@ -17,7 +17,7 @@ use tailfold_protocol::{
     relay::GuestMessage,
     step::{SnapshotRecord, Step, StepOutput},
     version::{
-        FormatVersion::{V2, V3},
+        FormatVersion::{V2, V3, V4},
         since_v3,
     },
 };
@@ -133,7 +133,7 @@ fn a_client_directory_states_no_version_that_release_0_2_cannot_read() {
     let get_version = |role| {
         serde_json::to_value(map.clone_for_directory(role)).unwrap()["active_version"].take()
     };
-    assert_eq!([Role::Client, Role::Gateway].map(get_version), [2, 3]);
+    assert_eq!([Role::Client, Role::Gateway].map(get_version), [2, 4]);
 }
 
 #[test]
@@ -143,6 +143,6 @@ fn a_new_request_is_refused_without_being_sent() {
     let (id, mut bytes) = (RequestId(7), Vec::new());
     let result =
         Message::Request { id, group: GroupId::METADATA, request }.encode_for_peer(V2, &mut bytes);
-    let error = V2.require(V3, "a value of format version 3").unwrap_err();
+    let error = V2.require(V4, "a value of format version 3").unwrap_err();
     assert_eq!((result, bytes.len()), (Err(UnsupportedMessage::Request { id, error }), 0));
 }

@@ -26,7 +26,7 @@ use serde_json::Value;
 use tailfold_cluster::{LocalCluster, LocalOptions, PortAllocator};
 use tailfold_ledger::Payment;
 use tailfold_log::{RestoreRequest, prepare_restore};
-use tailfold_protocol::{NodeId, Role, archive::ArchiveConfig};
+use tailfold_protocol::{NodeId, Role, archive::ArchiveConfig, version::FormatVersion};
 use tailfold_transport::{CLOCK_OFFSET_VARIABLE, files};
 
 use crate::support::{
@@ -211,7 +211,9 @@ async fn check_fixture(fixture: &Path, clock_offset_s: i64) -> Result<()> {
     let status = format!("status --cluster {}", directory.path().display());
     wait_until("the latest format version is active", async || {
         let report = run_json_command(&status).await;
-        report.is_ok_and(|report| report["format_version"]["active"] == 3)
+        report.is_ok_and(|report| {
+            report["format_version"]["active"] == u8::from(FormatVersion::LATEST)
+        })
     })
     .await?;
     // A cursor names the cluster id, which `unpack_cluster` replaced. `check_backup` covers it.

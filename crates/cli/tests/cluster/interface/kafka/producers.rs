@@ -223,12 +223,15 @@ async fn the_activation_reports_an_open_connection_without_idempotence() -> anyh
         cluster.start_node(node, &[])?;
     }
     let is_active = async || {
-        client.fetch_cluster_map().await.is_ok_and(|map| map.active_version == FormatVersion::V3)
+        client
+            .fetch_cluster_map()
+            .await
+            .is_ok_and(|map| map.active_version == FormatVersion::LATEST)
     };
-    wait_until("version 3 is active", is_active).await?;
+    wait_until("the latest version is active", is_active).await?;
     // A gateway that knows this application also knows of the activation.
     deploy_module(&client, "later", ECHO_MODULE.as_bytes(), Default::default()).await?;
-    wait_until("the gateway appends in version 3", async || {
+    wait_until("the gateway appends in the latest version", async || {
         peer.produce_batch("later", batch.clone()).await.is_ok()
     })
     .await?;
