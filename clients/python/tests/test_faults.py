@@ -14,6 +14,7 @@ from typing import Any
 from urllib.parse import urlsplit
 
 import pytest
+from conftest import COUNTER_MODULE
 
 from tailfold import Client, Record, TailfoldError
 
@@ -180,3 +181,56 @@ def test_an_idle_subscription_survives_any_number_of_gateway_restarts() -> None:
     with serve_failing_stream("unavailable: the gateway is stopping") as url:
         batches = Client(url, "token", timeout_s=1).subscribe("app")
         assert len(list(itertools.islice(batches, 100))) == 100
+
+
+def test_a_late_attempt_of_resume_does_not_end_a_later_pause(
+    client: Client, cluster: dict[str, Any], app: str, proxy: BreakingProxy
+) -> None:
+    client.append(app, "a", b"x")
+    with Client(proxy.url, cluster["token"]) as proxied_client:
+        proxied_client.resume(app)
+    client.pause(app)
+    with socket.create_connection(("127.0.0.1", proxy.upstream_port)) as connection:
+        connection.sendall(proxy.request_bytes)
+        assert connection.recv(1 << 16).startswith(b"HTTP/1.1 204")
+    assert client.get_pause(app, "a")
+
+
+def test_retries_a_release_once_when_its_response_is_lost(
+    client: Client, cluster: dict[str, Any], app: str, proxy: BreakingProxy
+) -> None:
+    client.deploy(app, COUNTER_MODULE.read_bytes(), gas_per_input=10**7)
+    client.deploy(app, COUNTER_MODULE.read_bytes(), gas_per_input=10**8, canary_percent=1)
+    for send_change, expected_id in [(Client.promote, 4), (Client.rollback, 5)]:
+        proxy.response_limits[:] = [0, 0]
+        with Client(proxy.url, cluster["token"]) as proxied_client:
+            assert send_change(proxied_client, app) == expected_id
+    assert [client.rollback(app, idempotency_key="k") for _ in range(2)] == [6, 6]
+
+
+@pytest.mark.parametrize("is_first_outcome_unknown", [False, True])
+def test_an_older_gateway_receives_no_retry_of_a_rollback(is_first_outcome_unknown: bool) -> None:
+    paths = []
+
+    class Handler(http.server.BaseHTTPRequestHandler):
+        def do_POST(self) -> None:
+            paths.append(self.path)
+            if is_first_outcome_unknown and len(paths) == 1:
+                return
+            error = {"code": "invalid_request", "message": "unknown field `idempotent`"}
+            is_refused = "idempotent" in self.path
+            self.send_response_only(400 if is_refused else 200)
+            self.end_headers()
+            body = {"error": error} if is_refused else {"deployment": 3}
+            self.wfile.write(json.dumps(body).encode())
+
+    with http.server.HTTPServer(("127.0.0.1", 0), Handler) as server:
+        threading.Thread(target=server.serve_forever, daemon=True).start()
+        client = Client(f"http://127.0.0.1:{server.server_port}", "token")
+        if is_first_outcome_unknown:
+            with pytest.raises(TailfoldError, match="connection_failed"):
+                client.rollback("app")
+        else:
+            assert client.rollback("app") == 3
+        server.shutdown()
+    assert paths.count("/v1/apps/app/rollback") == (not is_first_outcome_unknown)

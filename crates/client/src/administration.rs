@@ -1,10 +1,6 @@
 //! Changes to the cluster, and its status.
 
-use std::{
-    collections::BTreeMap,
-    sync::{Arc, atomic::Ordering},
-    time::Duration,
-};
+use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use tailfold_protocol::{
     Digest, Error, GroupId, NodeId, Role,
@@ -73,18 +69,6 @@ pub struct LogNodeStatus {
 }
 
 impl Client {
-    /// Applies `change` once and returns the map after it. `actor` is the name of the token that a
-    /// gateway acts for; other callers pass `None`.
-    pub async fn apply_change(
-        &self,
-        change: Change,
-        actor: Option<String>,
-    ) -> Result<Arc<ClusterMap>, Error> {
-        let change_id = self.shared.next_change_id.fetch_add(1, Ordering::Relaxed).into();
-        let request = MetadataRequest::Change { change_id, actor, change };
-        expect_variant!(self.request_metadata(request).await?, MetadataResponse::Changed)
-    }
-
     /// Creates a token with `grant`. The cluster stores only its hash.
     pub async fn create_token(&self, grant: Grant, actor: Option<String>) -> Result<Token, Error> {
         let token = generate_token();

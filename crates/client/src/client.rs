@@ -32,6 +32,7 @@ use crate::{
 pub struct Client {
     pub(crate) shared: Arc<Shared>,
     pub(crate) retry_policy: RetryPolicy,
+    pub(crate) idempotency_key: Option<Arc<[u8]>>,
 }
 
 pub(crate) struct Shared {
@@ -90,7 +91,7 @@ impl Client {
             layout,
             map_cache,
         };
-        Ok(Self { shared: Arc::new(shared), retry_policy: timeout.into() })
+        Ok(Self { shared: Arc::new(shared), retry_policy: timeout.into(), idempotency_key: None })
     }
 
     /// Returns a client without threads or files. The caller drives the state machine, and polls it
@@ -118,22 +119,19 @@ impl Client {
             layout,
             map_cache,
         };
-        (Self { shared: Arc::new(shared), retry_policy }, core)
+        (Self { shared: Arc::new(shared), retry_policy, idempotency_key: None }, core)
     }
 
     /// Returns a handle whose reads and administrative requests use `timeout`. Appends and
     /// subscriptions keep [`ClientConfig::timeout`].
     pub fn with_timeout(&self, timeout: Duration) -> Self {
-        Self {
-            shared: self.shared.clone(),
-            retry_policy: RetryPolicy { timeout, ..self.retry_policy },
-        }
+        Self { retry_policy: RetryPolicy { timeout, ..self.retry_policy }, ..self.clone() }
     }
 
     /// Returns a handle whose reads fail at once if they need the archive and it is unavailable.
     pub fn without_archive_retries(&self) -> Self {
         let retry_policy = RetryPolicy { retries_archive_errors: false, ..self.retry_policy };
-        Self { shared: self.shared.clone(), retry_policy }
+        Self { retry_policy, ..self.clone() }
     }
 
     /// Returns the newest map received. Nodes send each change as they learn it.

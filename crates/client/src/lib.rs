@@ -35,6 +35,7 @@ mod administration;
 mod backup;
 mod batch;
 mod call;
+mod changes;
 mod client;
 mod config;
 pub mod core;

@@ -10,7 +10,12 @@ use tailfold_protocol::{
     version::FormatVersion,
 };
 
-use crate::Client;
+use crate::{Client, changes::ChangeContext};
+
+fn build_change(app_name: &str, key: Option<&str>, action: DirectiveAction) -> Change {
+    let directive = Directive { key: key.map(str::to_owned), action };
+    Change::IssueDirective { app: app_name.to_owned(), directive }
+}
 
 impl Client {
     /// Pauses the workload `key`, or every present and future one of the application. No output of
@@ -21,7 +26,7 @@ impl Client {
         key: Option<&str>,
         actor: Option<String>,
     ) -> Result<(), Error> {
-        self.issue_directive(app_name, key, DirectiveAction::Pause, actor).await
+        self.issue_directive(app_name, key, DirectiveAction::Pause, self.begin_change(actor)).await
     }
 
     /// Resumes the workload `key`, or every paused one of the application, on its latest deployment.
@@ -32,7 +37,7 @@ impl Client {
         key: Option<&str>,
         actor: Option<String>,
     ) -> Result<(), Error> {
-        self.issue_directive(app_name, key, DirectiveAction::Resume, actor).await
+        self.issue_directive(app_name, key, DirectiveAction::Resume, self.begin_change(actor)).await
     }
 
     /// Like [`Self::resume_workloads`], and rejects the input or timer at which `key` is paused.
@@ -43,6 +48,7 @@ impl Client {
         key: Option<&str>,
         actor: Option<String>,
     ) -> Result<(), Error> {
+        let context = self.begin_change(actor);
         let (mut expected_offset, mut expected_timer_index) = (None, None);
         if let Some(key) = key {
             let app = self.find_application(app_name).await?;
@@ -62,7 +68,12 @@ impl Client {
                         .then(|| format!("it needs another deployment, because {}", pause.cause))
                 }
             };
-            if let Some(refusal) = refusal {
+            let action = DirectiveAction::SkipInput { expected_offset, expected_timer_index };
+            let change = build_change(app_name, Some(key), action);
+            // An earlier attempt with the same idempotency key can have ended the pause.
+            if let Some(refusal) = refusal
+                && self.fetch_change_result(&context, &change).await?.is_none()
+            {
                 return Err(Error::InvalidRequest(format!(
                     "cannot skip an input of workload {key:?}: {refusal}"
                 )));
@@ -72,7 +83,7 @@ impl Client {
             app_name,
             key,
             DirectiveAction::SkipInput { expected_offset, expected_timer_index },
-            actor,
+            context,
         )
         .await
     }
@@ -108,12 +119,9 @@ impl Client {
         app_name: &str,
         key: Option<&str>,
         action: DirectiveAction,
-        actor: Option<String>,
+        context: ChangeContext,
     ) -> Result<(), Error> {
-        let directive = Directive { key: key.map(str::to_owned), action };
-        let map = self
-            .apply_change(Change::IssueDirective { app: app_name.to_owned(), directive }, actor)
-            .await?;
+        let map = self.send_change(&context, &build_change(app_name, key, action)).await?;
         let app = map.find_application(app_name)?;
         let id = map.applications[app.0 as usize].latest_directive;
         let shards =

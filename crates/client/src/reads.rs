@@ -7,6 +7,7 @@ use tailfold_protocol::{
     AppId, DeploymentId, Error, GroupId, InputOffset, OutputOffset, Timestamp,
     deployment::Deployment,
     records::{InputBatch, OutputBatch},
+    release::find_page_length,
     shard::{LogKind, ShardRequest, ShardResponse, WorkloadInfo, WorkloadQuery, WorkloadRef},
 };
 
@@ -145,8 +146,20 @@ impl Client {
         shard: GroupId,
         app: AppId,
     ) -> Result<Vec<Deployment>, Error> {
-        let response = self.request_shard(shard, ShardRequest::ListDeployments { app }).await?;
-        expect_variant!(response, ShardResponse::Deployments)
+        let mut deployments = Vec::new();
+        loop {
+            let after = DeploymentId(deployments.len() as u32);
+            let request = ShardRequest::ListDeployments { app, after: Some(after) };
+            let response = self.request_shard(shard, request).await?;
+            let mut page = expect_variant!(response, ShardResponse::Deployments)?;
+            // Before wire version 4, a leader returns all of them.
+            page.retain(|deployment| deployment.id > after);
+            let is_last_page = find_page_length(&page).is_none();
+            deployments.append(&mut page);
+            if is_last_page {
+                return Ok(deployments);
+            }
+        }
     }
 
     /// Returns the instrumented module of a deployment that `shard` has installed.

@@ -4,15 +4,19 @@ use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use tailfold_protocol::{
-    AppId, Digest, Error, GroupId,
+    AppId, DeploymentId, Digest, Error, GroupId,
     deployment::{Deployment, GuestLimits},
     limits::MAX_MODULE_BYTES,
     metadata::Change,
     release::ReleaseOptions,
     shard::{ShardRequest, ShardResponse},
+    version::FormatVersion,
 };
 
-use crate::Client;
+use crate::{
+    Client,
+    changes::{ChangeContext, build_replacement_error},
+};
 
 const POLL_INTERVAL: Duration = Duration::from_millis(10);
 
@@ -55,7 +59,8 @@ impl Client {
         let (module_hash, options) = (Digest::from_content(&module), options.into());
         let change =
             Change::Deploy { app: app_name.to_owned(), module, source_hash, limits, options };
-        let (app, deployment) = self.install_deployment(app_name, change, actor).await?;
+        let (app, deployment) =
+            self.install_deployment(app_name, change, self.begin_change(actor)).await?;
         if deployment.module_hash != module_hash {
             return Err(Error::OutcomeUnknown(format!(
                 "the shards have module {} as deployment {} of {app_name:?}, from a concurrent \
@@ -82,7 +87,26 @@ impl Client {
         CopyOptions { allows_state_change, actor }: CopyOptions,
     ) -> Result<Deployment, Error> {
         let change = Change::Promote { app: app_name.to_owned(), allows_state_change };
-        Ok(self.install_deployment(app_name, change, actor).await?.1)
+        Ok(self.install_deployment(app_name, change, self.begin_change(actor)).await?.1)
+    }
+
+    /// Like [`Self::promote_canary_with`], and fails unless `checked_id` is the latest deployment.
+    pub async fn promote_deployment(
+        &self,
+        app_name: &str,
+        checked_id: DeploymentId,
+        CopyOptions { allows_state_change, actor }: CopyOptions,
+    ) -> Result<Deployment, Error> {
+        let map = self.fetch_cluster_map().await?;
+        let latest = map.applications[map.find_application(app_name)?.0 as usize].latest_deployment;
+        // From version 4 on, the metadata group compares them when it applies the change.
+        if map.active_version < FormatVersion::V4 && latest != checked_id {
+            return Err(build_replacement_error(checked_id));
+        }
+        let change = Change::Promote { app: app_name.to_owned(), allows_state_change };
+        let mut context = self.begin_change(actor);
+        context.checked_deployment = Some(checked_id);
+        Ok(self.install_deployment(app_name, change, context).await?.1)
     }
 
     /// Withdraws the application's canaries, or else its latest deployment. Returns the new
@@ -102,25 +126,32 @@ impl Client {
         CopyOptions { allows_state_change, actor }: CopyOptions,
     ) -> Result<Deployment, Error> {
         let change = Change::Rollback { app: app_name.to_owned(), allows_state_change };
-        Ok(self.install_deployment(app_name, change, actor).await?.1)
+        Ok(self.install_deployment(app_name, change, self.begin_change(actor)).await?.1)
     }
 
-    /// Applies `change` and waits until every shard has the application's latest deployment.
+    /// Applies `change` and waits until every shard has its deployment.
     async fn install_deployment(
         &self,
         app_name: &str,
         change: Change,
-        actor: Option<String>,
+        context: ChangeContext,
     ) -> Result<(AppId, Deployment), Error> {
-        let map = self.apply_change(change, actor).await?;
+        let map = self.send_change(&context, &change).await?;
         let app = map.find_application(app_name)?;
-        let id = map.applications[app.0 as usize].latest_deployment;
+        // After a retry, `map` can have later deployments.
+        let id = self.fetch_change_result(&context, &change).await.map_err(|error| {
+            Error::OutcomeUnknown(format!(
+                "the deployment is saved, but its id is unknown: {error}"
+            ))
+        })?;
+        let id = id.unwrap_or(map.applications[app.0 as usize].latest_deployment);
         let find_deployment = |response| {
             let deployments = expect_variant!(response, ShardResponse::Deployments)?;
             Ok(deployments.into_iter().find(|deployment| deployment.id == id))
         };
         let subject = format!("deployment {id} of {app_name:?}");
-        let request = ShardRequest::ListDeployments { app };
+        let after = Some(DeploymentId(id.0.saturating_sub(1)));
+        let request = ShardRequest::ListDeployments { app, after };
         Ok((
             app,
             self.wait_for_shards(

@@ -17,6 +17,7 @@ use tailfold_protocol::{
     deployment::{Deployment, GuestLimits},
     fault::{FaultAction, FaultKind},
     release::{Canary, ReleaseOptions, Releases},
+    version::FormatVersion,
 };
 
 pub use crate::limits::LimitOverrides;
@@ -161,8 +162,8 @@ pub async fn deploy_source(
     Ok(DeployReport { dry_run, ..DeployReport::new(app, deployment) })
 }
 
-/// Deploys the canary of `app` to every workload, after a dry run. A state change
-/// that the canary allows stays allowed, unless the canary has the stable deployment's module.
+/// Deploys the canary of `app` to every workload, after a dry run. Fails if another deployment
+/// follows that canary. [`Releases::is_allowance_promoted`] says which allowance it inherits.
 pub async fn promote_canary(
     client: &Client,
     auditor: &Auditor,
@@ -173,7 +174,8 @@ pub async fn promote_canary(
     let mut dry_run = None;
     let deployments = list_deployments(client, app).await?;
     if let Some(latest) = deployments.last().filter(|latest| latest.canary.is_some()) {
-        allowances.state_change |= Releases(&deployments).is_allowance_promoted(latest);
+        allowances.state_change |=
+            Releases(&deployments).is_allowance_promoted(latest, FormatVersion::LATEST);
         let app_id = client.find_application(app).await?;
         let module = client.read_module(GroupId(0), app_id, latest.id).await?;
         let limits = latest.limits.adopt_rules(client.get_cluster_map().active_version);
@@ -181,7 +183,8 @@ pub async fn promote_canary(
         dry_run = check_candidate(client, auditor, app, candidate, module, allowances).await?;
     }
     let options = CopyOptions { allows_state_change: allowances.state_change, actor };
-    let deployment = client.promote_canary_with(app, options).await?;
+    let checked_id = deployments.last().map(|latest| latest.id).unwrap_or_default();
+    let deployment = client.promote_deployment(app, checked_id, options).await?;
     Ok(DeployReport { dry_run, ..DeployReport::new(app, deployment) })
 }
 

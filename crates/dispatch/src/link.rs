@@ -9,6 +9,7 @@ use tailfold_protocol::{
     delay::{ConfirmedTimer, TimeoutPolicy},
     deployment::Deployment,
     message::Message,
+    release::find_page_length,
     version::FormatVersion,
 };
 use tailfold_service::Context;
@@ -256,11 +257,16 @@ impl Channel {
         for ((app, history), sent_count) in
             (0..).zip(deployments).zip(&mut self.sent_deployment_counts)
         {
-            unsent.extend(history[*sent_count..].iter().map(|item| (AppId(app), item.clone())));
+            // The shard selects each workload's deployments, so an agent needs no canary keys.
+            let copy_item =
+                |item: &Deployment| (AppId(app), Deployment { canary: None, ..item.clone() });
+            unsent.extend(history[*sent_count..].iter().map(copy_item));
             *sent_count = history.len();
         }
-        if !unsent.is_empty() {
-            self.send_message(context, AgentMessage::Deployments(unsent));
+        while !unsent.is_empty() {
+            let length =
+                find_page_length(unsent.iter().map(|(_, item)| item)).unwrap_or(unsent.len());
+            self.send_message(context, AgentMessage::Deployments(unsent.drain(..length).collect()));
         }
     }
 

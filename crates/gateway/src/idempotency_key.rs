@@ -8,7 +8,10 @@ use std::{
     time::Duration,
 };
 
-use axum::http::HeaderMap;
+use axum::{
+    extract::FromRequestParts,
+    http::{HeaderMap, request::Parts},
+};
 use tailfold_client::Client;
 use tailfold_protocol::{
     AppId, Error, Timestamp,
@@ -42,6 +45,33 @@ impl IdempotencyKey {
         }
         Error::check_size("the idempotency key", key.unquoted.len(), MAX_IDEMPOTENCY_KEY_BYTES)?;
         Ok(Some(key))
+    }
+}
+
+/// The identity of an administrative request: its `Idempotency-Key`, if any, and its query string.
+pub(crate) struct ChangeKey(Option<Vec<u8>>);
+
+impl<S: Send + Sync> FromRequestParts<S> for ChangeKey {
+    type Rejection = ApiError;
+
+    async fn from_request_parts(parts: &mut Parts, _: &S) -> Result<Self, ApiError> {
+        let query = parts.uri.query().unwrap_or_default().as_bytes();
+        let key = IdempotencyKey::from_headers(&parts.headers)?;
+        Ok(Self(key.map(|key| [query, &key.unquoted].join(&b' '))))
+    }
+}
+
+impl ChangeKey {
+    /// Returns a handle of `client` whose change has this identity.
+    pub(crate) fn bind_client(&self, client: &Client) -> Client {
+        self.0.as_ref().map_or_else(|| client.clone(), |key| client.with_idempotency_key(key))
+    }
+
+    pub(crate) fn check_presence(&self, is_required: bool) -> Result<(), ApiError> {
+        if is_required && self.0.is_none() {
+            return Err(ApiError::new_invalid("idempotent=true needs an Idempotency-Key header"));
+        }
+        Ok(())
     }
 }
 

@@ -7,13 +7,17 @@ use tailfold_protocol::{
     deployment::Deployment,
     fault::FaultKind,
     limits::MAX_KEY_BYTES,
-    metadata::Change,
+    metadata::{Change, ExpectedState},
     pause::{Directive, DirectiveAction},
-    release::{Canary, ReleaseOptions, Releases},
+    release::{Canary, ReleaseOptions, Releases, measure_deployment, measure_names},
     version::{FormatVersion, since_v2},
 };
 
 const MAX_DIRECTIVES_PER_RESPONSE: usize = 256;
+/// Every replica keeps an application's deployments in memory, for ever. Above this size, a new one
+/// may have only [`SMALL_NAME_BYTES`] of canary keys and receivers.
+const MAX_HISTORY_BYTES: usize = 32 << 20;
+const SMALL_NAME_BYTES: usize = 4 << 10;
 
 #[derive(Debug, Serialize, Deserialize)]
 pub struct IssuedDirective {
@@ -57,6 +61,55 @@ impl Applications {
             let latest = self.directives.get(index).and_then(|all| all.last());
             application.latest_directive = latest.map(|issued| issued.id).unwrap_or_default();
         }
+    }
+
+    /// Refuses a change before it is proposed. Unlike a refusal in apply, it needs no format version.
+    pub(crate) fn check_proposal(&self, map: &ClusterMap, change: &Change) -> Result<(), Error> {
+        let Some(app) = change.find_application(map) else { return Ok(()) };
+        let releases = self.get_releases(app);
+        let Some(latest) = releases.0.last() else { return Ok(()) };
+        match change {
+            Change::Deploy { app, options, .. } => {
+                let send_to = options.send_to.as_ref().unwrap_or(&latest.send_to);
+                let name_bytes = measure_names(options.canary.as_ref(), send_to);
+                let history_bytes: usize = releases.0.iter().map(measure_deployment).sum();
+                if history_bytes > MAX_HISTORY_BYTES && name_bytes > SMALL_NAME_BYTES {
+                    return Err(Error::QuotaExceeded(format!(
+                        "the deployments of {app:?} exceed {MAX_HISTORY_BYTES} bytes, so the canary \
+                         keys and send_to names of a new one are limited: size_bytes={name_bytes}, \
+                         limit_bytes={SMALL_NAME_BYTES}"
+                    )));
+                }
+                Ok(())
+            }
+            Change::Promote { allows_state_change: false, .. }
+                if releases.is_allowance_promoted(latest, map.active_version)
+                    && !releases.is_allowance_promoted(latest, FormatVersion::V4) =>
+            {
+                let feature = "promoting a canary without its allowance of state changes";
+                map.active_version.require(FormatVersion::V4, feature)
+            }
+            _ => Ok(()),
+        }
+    }
+
+    /// Returns whether `change` could undo or repeat one that took effect after `expected`.
+    pub(crate) fn is_superseded(
+        &self,
+        map: &ClusterMap,
+        change: &Change,
+        expected: ExpectedState,
+    ) -> bool {
+        let Change::IssueDirective { directive: Directive { key, .. }, .. } = change else {
+            return ExpectedState::from_map(map, change)
+                .is_some_and(|actual| actual.deployment != expected.deployment);
+        };
+        let all = change.find_application(map).and_then(|app| self.directives.get(app.0 as usize));
+        let mut newer =
+            all.into_iter().flatten().rev().take_while(|issued| issued.id > expected.directive);
+        newer.any(|issued| {
+            key.is_none() || issued.directive.key.is_none() || issued.directive.key == *key
+        })
     }
 
     /// Completes `deployment`, which has its module, limits and time, and adds it unless it equals
@@ -136,7 +189,8 @@ impl Applications {
             )));
         };
         let (id, mut copy) = (canary.id, copy_deployment(canary, map, name, created_at));
-        copy.allows_state_change = releases.is_allowance_promoted(canary) || allows_state_change;
+        copy.allows_state_change =
+            releases.is_allowance_promoted(canary, map.active_version) || allows_state_change;
         copy.withdraws = releases.select_withdrawals(&copy);
         Ok(format!("promoted deployment {id}: {}", self.add_deployment(map, app, copy)))
     }
@@ -372,6 +426,25 @@ mod tests {
             let copy = application.roll_back(allows_state_change).unwrap();
             assert_eq!(copy.module_hash, Digest([expected_module; 32]));
             assert_eq!(copy.allows_state_change, allows_state_change);
+        }
+    }
+
+    #[test]
+    fn only_a_promotion_of_version_3_inherits_the_allowance_of_one_key() {
+        for version in [FormatVersion::V3, FormatVersion::V4] {
+            let mut application = TestApplication::start_upgraded();
+            let canary = Canary::parse(None, &["key".into()]).unwrap();
+            let options =
+                ReleaseOptions { canary, allows_state_change: true, ..ReleaseOptions::default() };
+            application.deploy_module(3, options);
+            let TestApplication { applications, map } = &mut application;
+            map.active_version = version;
+            // Such an entry replays as it ran, and no leader proposes another one.
+            let change = Change::Promote { app: "app".into(), allows_state_change: false };
+            let is_refused = applications.check_proposal(map, &change).is_err();
+            applications.promote_canary(map, "app", false, Timestamp(0)).unwrap();
+            let is_inherited = application.get_latest().allows_state_change;
+            assert_eq!([is_refused, is_inherited], [version == FormatVersion::V3; 2]);
         }
     }
 

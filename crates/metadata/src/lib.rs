@@ -24,7 +24,7 @@ use tailfold_protocol::{
 use tailfold_service::{Context, Requester, RestoreError, Service, Session};
 use tailfold_storage::{GroupStore, Query, ReadResult, StorageError};
 
-use self::replicated::{ADMIN_LOG, Command};
+use self::replicated::{ADMIN_LOG, Command, Outcome};
 pub use self::{applications::Applications, replicated::ReplicatedState};
 
 const MAX_PENDING_REQUESTS: usize = 4096;
@@ -90,22 +90,22 @@ impl Metadata {
         let map = self.get_cluster_map().filter(|_| context.consensus.get_leading_term().is_some());
         let map = map.ok_or_else(|| context.build_not_leader_error())?;
         let actor = authorize_request(map, &session, &request)?;
-        let version = match request {
-            MetadataRequest::Change { change: Change::ActivateVersion { version, .. }, .. } => {
-                version
-            }
-            _ => map.active_version,
-        };
+        let active_version = map.active_version;
         if self.proposed.len() + self.reads.len() >= MAX_PENDING_REQUESTS {
             return Err(Error::Overloaded(
                 "the metadata group has too many requests waiting".into(),
             ));
         }
-        let MetadataRequest::Change { change_id, mut change, .. } = request else {
+        let MetadataRequest::Change { change_id, change, expected, .. } = request else {
             self.last_barrier_id += 1;
             self.reads.push_back((self.last_barrier_id, session, requester, request));
             context.consensus.request_read_barrier(self.last_barrier_id);
             return Ok(());
+        };
+        let mut change = *change;
+        let version = match change {
+            Change::ActivateVersion { version, .. } => version,
+            _ => active_version,
         };
         applications::remove_implied_allowance(&mut change, version);
         if let Change::Deploy { module, limits, .. } = &change {
@@ -113,12 +113,17 @@ impl Metadata {
             tailfold_module::verify_deployment(module, limits)
                 .map_err(|error| Error::InvalidRequest(error.to_string()))?;
         }
+        if let Some(metadata) = &self.state.metadata
+            && self.state.find_change_result(change_id).is_none()
+        {
+            metadata.applications.check_proposal(&metadata.map, &change)?;
+        }
         if self.propose_recovery(context) {
             return Err(Error::Unavailable("the metadata group is recovering".into()));
         }
         let time = get_proposal_time(context)
             .ok_or_else(|| Error::Unavailable("the metadata leader is not ready".into()))?;
-        let command = Command::Change { change_id, actor, time, change };
+        let command = Command::Change { change_id, actor, time, change, expected };
         let entry =
             encode_stored_in(version, &command).map_err(|error| error.into_refusal(version))?;
         let index = context.consensus.propose_entry(entry.into());
@@ -155,7 +160,8 @@ impl Metadata {
         {
             // The ids of clients are random, so they do not collide with a time.
             let (change_id, actor) = (time.0 as u128, context.node.to_string());
-            let command = Command::Change { change_id, actor, time, change: Change::ExpireTokens };
+            let (change, expected) = (Change::ExpireTokens, None);
+            let command = Command::Change { change_id, actor, time, change, expected };
             context.consensus.propose_entry(encode_stored(&command).into());
             self.next_expiry_proposal_at = now + EXPIRY_CHECK_INTERVAL;
         }
@@ -212,6 +218,9 @@ impl Metadata {
                 });
                 records.collect::<Result<_, Error>>().map(MetadataResponse::AdminLog)
             }
+            MetadataRequest::GetChangeResult { change_id } => {
+                Ok(MetadataResponse::ChangeResult(self.state.find_change_result(change_id)))
+            }
             MetadataRequest::Change { .. } => unreachable!("a change is proposed, not read"),
         }
     }
@@ -232,13 +241,14 @@ fn authorize_request(
     let own_name =
         session.find_grant(map)?.map_or_else(|| peer.to_string(), |grant| grant.name.clone());
     match request {
-        MetadataRequest::GetClusterMap => {}
+        MetadataRequest::GetClusterMap | MetadataRequest::GetChangeResult { .. } => {}
         MetadataRequest::GetDeployment { .. }
         | MetadataRequest::GetApplicationUpdate { .. }
         | MetadataRequest::ReadAdminLog { .. } => {
             session.authorize_action(map, Action::Audit, Scope::Cluster)?;
         }
         MetadataRequest::Change { actor, change, .. } => {
+            let change = change.as_ref();
             match change {
                 Change::RemoveNode { node } if *node == peer && peer.is_joined_agent() => {}
                 Change::RegisterNode { node, .. } if *node == peer => {}
@@ -300,7 +310,10 @@ impl Service for Metadata {
         }
         let waiter = self.proposed.pop_front_if(|(proposed_index, ..)| *proposed_index == index);
         if let Some(((_, session, requester), map)) = waiter.zip(self.get_cluster_map()) {
-            let response = result.map(|()| MetadataResponse::Changed(session.filter_map(map)));
+            let response = result.map(|outcome| match outcome {
+                Outcome::Applied => MetadataResponse::Changed(session.filter_map(map)),
+                Outcome::Superseded => MetadataResponse::ClusterMap(session.filter_map(map)),
+            });
             requester.send_result(context, response.map(Response::Metadata));
         }
         Ok(())

@@ -5,12 +5,12 @@ use std::{collections::VecDeque, sync::Arc};
 use serde::{Deserialize, Serialize};
 
 use tailfold_protocol::{
-    Digest, Error, InputOffset, Timestamp, WorkloadIndex,
+    DeploymentId, Digest, Error, InputOffset, Timestamp, WorkloadIndex,
     cluster::ClusterMap,
     codec::{decode_stored, encode_value},
-    metadata::Change,
+    metadata::{Change, ExpectedState},
     records::InputRecord,
-    version::FormatVersion,
+    version::{FormatVersion, since_v4},
 };
 use tailfold_storage::{GroupStore, StorageError};
 
@@ -30,6 +30,8 @@ pub(crate) enum Command {
         actor: String,
         time: Timestamp,
         change: Change,
+        #[serde(default, with = "since_v4")]
+        expected: Option<ExpectedState>,
     },
     Recover {
         actor: String,
@@ -42,18 +44,43 @@ pub(crate) enum Command {
     },
 }
 
+/// The result of a command that is not refused.
+#[derive(Debug, PartialEq, Eq)]
+pub(crate) enum Outcome {
+    Applied,
+    /// The expected state is outdated. The change's id is not used up.
+    Superseded,
+}
+
+/// A release or a directive that has succeeded.
+#[derive(Serialize, Deserialize)]
+struct CompletedChange {
+    change_id: u128,
+    time: Timestamp,
+    latest_deployment: DeploymentId,
+}
+
 #[derive(Default, Serialize, Deserialize)]
 pub struct ReplicatedState {
     pub(crate) metadata: Option<MetadataState>,
     recent_results: VecDeque<(u128, Result<(), Error>)>,
     admin_log_tail: InputOffset,
     pub(crate) time: Timestamp,
+    /// Oldest first. Each is kept for at least the lifetime of idempotency keys.
+    #[serde(default, with = "since_v4")]
+    completed_changes: VecDeque<CompletedChange>,
 }
 
 impl ReplicatedState {
     /// Returns `None` before the initialization.
     pub fn get_cluster_map(&self) -> Option<&Arc<ClusterMap>> {
         self.metadata.as_ref().map(|metadata| &metadata.map)
+    }
+
+    /// See [`tailfold_protocol::metadata::MetadataResponse::ChangeResult`].
+    pub(crate) fn find_change_result(&self, change_id: u128) -> Option<DeploymentId> {
+        let completed = self.completed_changes.iter().rfind(|change| change.change_id == change_id);
+        completed.map(|change| change.latest_deployment)
     }
 
     /// Returns whether each entry is stamped later than the previous one.
@@ -66,14 +93,14 @@ impl ReplicatedState {
         &mut self,
         command: Command,
         store: &mut GroupStore,
-    ) -> Result<(), Error> {
+    ) -> Result<Outcome, Error> {
         match command {
             Command::Initialize(map) => {
                 self.metadata.get_or_insert_with(|| MetadataState::new(map));
             }
-            Command::Change { change_id, actor, time, change } => {
+            Command::Change { change_id, actor, time, change, expected } => {
                 self.advance_time(time, store);
-                return self.apply_change(change_id, &actor, change, store);
+                return self.apply_change(change_id, &actor, change, expected, store);
             }
             Command::Recover { actor, time, recovery } => {
                 self.advance_time(time, store);
@@ -84,7 +111,7 @@ impl ReplicatedState {
             }
             Command::AdvanceTime { time } => self.advance_time(time, store),
         }
-        Ok(())
+        Ok(Outcome::Applied)
     }
 
     fn advance_time(&mut self, time: Timestamp, store: &mut GroupStore) {
@@ -107,13 +134,25 @@ impl ReplicatedState {
         change_id: u128,
         actor: &str,
         change: Change,
+        expected: Option<ExpectedState>,
         store: &mut GroupStore,
-    ) -> Result<(), Error> {
+    ) -> Result<Outcome, Error> {
         if let Some((_, result)) = self.recent_results.iter().find(|(id, _)| *id == change_id) {
-            return result.clone();
+            return result.clone().map(|()| Outcome::Applied);
+        } else if self.find_change_result(change_id).is_some() {
+            return Ok(Outcome::Applied);
         }
         let metadata = self.metadata.as_mut().expect("a change follows the initialization");
-        let result = metadata.apply_change(&change, self.time).map(|description| {
+        if expected.is_some_and(|expected| {
+            metadata.applications.is_superseded(&metadata.map, &change, expected)
+        }) {
+            return Ok(Outcome::Superseded);
+        }
+        let result = metadata.apply_change(&change, self.time);
+        if expected.is_some() && result.is_ok() {
+            self.record_completion(change_id, &change);
+        }
+        let result = result.map(|description| {
             let Some(description) = description else { return };
             if let Change::Deploy { module, .. } | Change::RestoreDeployment { module, .. } = change
             {
@@ -125,7 +164,19 @@ impl ReplicatedState {
             self.recent_results.pop_front();
         }
         self.recent_results.push_back((change_id, result.clone()));
-        result
+        result.map(|()| Outcome::Applied)
+    }
+
+    fn record_completion(&mut self, change_id: u128, change: &Change) {
+        let map = self.get_cluster_map().expect("a change follows the initialization");
+        let Some(state) = ExpectedState::from_map(map, change) else { return };
+        let (time, latest_deployment) = (self.time, state.deployment);
+        let expiry = time.saturating_sub(map.retention.idempotency_key_lifetime);
+        while self.completed_changes.len() >= REMEMBERED_CHANGE_COUNT
+            && self.completed_changes.pop_front_if(|change| change.time < expiry).is_some()
+        {
+        }
+        self.completed_changes.push_back(CompletedChange { change_id, time, latest_deployment });
     }
 
     /// Applies an entry of a backup.

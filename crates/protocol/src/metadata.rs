@@ -18,13 +18,15 @@ use crate::{
 pub enum MetadataRequest {
     /// Returns `ClusterMap`, linearizably.
     GetClusterMap,
-    /// Returns `Changed`.
+    /// Returns `Changed`, or `ClusterMap` if `expected` is outdated and the change had no effect.
     Change {
-        /// A random value that makes a retry take effect once.
+        /// A random value or the hash of an idempotency key. It makes a retry take effect once.
         change_id: u128,
         /// The token name that a gateway acts for. Ignored from other peers.
         actor: Option<String>,
-        change: Change,
+        change: Box<Change>,
+        #[serde(default, with = "crate::version::since_v4")]
+        expected: Option<ExpectedState>,
     },
     /// Returns `Deployment`. Shard leaders use it to install deployments.
     GetDeployment { app: AppId, deployment: DeploymentId },
@@ -33,6 +35,31 @@ pub enum MetadataRequest {
     /// Returns what a shard applies next after `deployment` and `directive`:
     /// `Directives` or `Deployment`.
     GetApplicationUpdate { app: AppId, deployment: DeploymentId, directive: DirectiveId },
+    /// Returns `ChangeResult`, linearizably. Needs format version 4.
+    GetChangeResult { change_id: u128 },
+}
+
+/// What the sender of a release or a directive knew of its application, so that a late request undoes
+/// no later one. A release needs that `deployment` is still the latest. A directive needs that none
+/// after `directive` covers any of its workloads.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ExpectedState {
+    pub deployment: DeploymentId,
+    pub directive: DirectiveId,
+}
+
+impl ExpectedState {
+    /// Returns `None` if `change` is neither a release nor a directive.
+    pub fn from_map(map: &ClusterMap, change: &Change) -> Option<Self> {
+        change.get_app_name()?;
+        Some(change.find_application(map).map_or_else(Self::default, |app| {
+            let application = &map.applications[app.0 as usize];
+            Self {
+                deployment: application.latest_deployment,
+                directive: application.latest_directive,
+            }
+        }))
+    }
 }
 
 /// An administrative action, which changes the cluster map.
@@ -132,6 +159,23 @@ pub enum Change {
     StartRestoreDrain,
 }
 
+impl Change {
+    /// Returns the application of a release or a directive, if `map` has it.
+    pub fn find_application(&self, map: &ClusterMap) -> Option<AppId> {
+        map.find_application(self.get_app_name()?).ok()
+    }
+
+    fn get_app_name(&self) -> Option<&str> {
+        match self {
+            Self::Deploy { app, .. }
+            | Self::Promote { app, .. }
+            | Self::Rollback { app, .. }
+            | Self::IssueDirective { app, .. } => Some(app),
+            _ => None,
+        }
+    }
+}
+
 /// The result of a [`MetadataRequest`].
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum MetadataResponse {
@@ -152,6 +196,9 @@ pub enum MetadataResponse {
         last: DirectiveId,
         directives: Vec<Directive>,
     },
+    /// The application's latest deployment directly after a change that had an expected state.
+    /// `None` if that change has not succeeded, or is no longer remembered.
+    ChangeResult(Option<DeploymentId>),
 }
 
 /// The record of a [`Change`] that had an effect.

@@ -22,6 +22,10 @@ const MAX_CANARY_KEY_COUNT: usize = 1000;
 const MAX_RECEIVER_COUNT: usize = 1000;
 /// Differs from every seed of `ClusterMap::locate_shard`, so that a canary spans all shards.
 const CANARY_SEED: u64 = u64::MAX;
+/// A page of deployments ends at the one that reaches this size.
+const PAGE_BYTES: usize = 1 << 20;
+/// An upper bound on the encoding of a deployment without its lists.
+const FIXED_DEPLOYMENT_BYTES: usize = 256;
 
 /// The workloads that a staged deployment governs: `keys`, and a share of all others by hash. A
 /// larger share includes every key of a smaller one.
@@ -110,6 +114,30 @@ impl ReleaseOptions {
         }
         Ok((!values.is_empty()).then_some(names))
     }
+}
+
+/// Returns about the encoded size of `deployment`. The result is the same in every format version.
+pub fn measure_deployment(deployment: &Deployment) -> usize {
+    let Deployment { canary, send_to, withdraws, .. } = deployment;
+    FIXED_DEPLOYMENT_BYTES + measure_names(canary.as_ref(), send_to) + size_of_val(&withdraws[..])
+}
+
+/// Returns about the encoded size of the keys of `canary` and of the names in `send_to`.
+pub fn measure_names(canary: Option<&Canary>, send_to: &BTreeSet<String>) -> usize {
+    let keys = canary.into_iter().flat_map(|canary| &canary.keys);
+    keys.chain(send_to).map(|name| name.len() + 2).sum()
+}
+
+/// Returns the length of the first page of `deployments`, or `None` if they do not fill one.
+pub fn find_page_length<'a>(
+    deployments: impl IntoIterator<Item = &'a Deployment>,
+) -> Option<usize> {
+    let mut size_bytes = 0;
+    let last_index = deployments.into_iter().position(|deployment| {
+        size_bytes += measure_deployment(deployment);
+        size_bytes >= PAGE_BYTES
+    });
+    last_index.map(|index| index + 1)
 }
 
 /// Instrumentation can differ between releases, so equal sources count as well.
@@ -205,10 +233,17 @@ impl<'a> Releases<'a> {
         self.0.last().filter(|latest| latest.is_rollback && !latest.allows_state_change)
     }
 
-    /// Returns whether promoting `canary` keeps its allowance of state changes. A canary of the
-    /// stable module releases nothing: it accepts a loss in its own workloads only.
-    pub fn is_allowance_promoted(self, canary: &Deployment) -> bool {
-        canary.allows_state_change && !have_same_module(canary, self.get_stable())
+    /// Returns whether promoting `canary` in `version` keeps its allowance of state changes. That
+    /// allowance must be one for the module: an allowance for named keys, for the stable module, or
+    /// beside a canary of the same module without one accepts a loss in its own workloads only.
+    pub fn is_allowance_promoted(self, canary: &Deployment, version: FormatVersion) -> bool {
+        let stable = self.get_stable();
+        let has_share = canary.canary.as_ref().is_some_and(|canary| canary.parts_per_million > 0);
+        let has_restricted_canary = (self.list_after(stable.id).iter())
+            .any(|other| have_same_module(other, canary) && !other.allows_state_change);
+        canary.allows_state_change
+            && !have_same_module(canary, stable)
+            && (version < FormatVersion::V4 || (has_share && !has_restricted_canary))
     }
 
     /// Returns the deployment that a rollback copies: the stable one while canaries follow it,

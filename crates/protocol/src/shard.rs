@@ -33,8 +33,13 @@ pub enum ShardRequest {
     Append(Append),
     /// A workload without inputs has empty logs, and `Describe` returns `Workload(None)`.
     Read { workload: WorkloadRef, query: WorkloadQuery },
-    /// Returns `Deployments`, oldest first.
-    ListDeployments { app: AppId },
+    /// Returns `Deployments`, oldest first: one page of those that follow `after`, or all without it.
+    /// [`crate::release::find_page_length`] says whether more can follow.
+    ListDeployments {
+        app: AppId,
+        #[serde(default, with = "crate::version::since_v4")]
+        after: Option<DeploymentId>,
+    },
     /// Returns the instrumented module as `Bytes`.
     GetModule { app: AppId, deployment: DeploymentId },
     /// Returns `Workloads` in index order from `start`: `limit` or 4,096 of them, and fewer at the end.

@@ -86,7 +86,7 @@ pub fn check_request(
             Role::Agent => Ok(()),
             _ => Err(Error::PermissionDenied("only agents address workloads by index".into())),
         },
-        ShardRequest::ListDeployments { app } => {
+        ShardRequest::ListDeployments { app, .. } => {
             authorize_application(map, session, Action::Describe, *app)
         }
         ShardRequest::DescribeApplication { app } | ShardRequest::ListIncidents { app, .. } => {

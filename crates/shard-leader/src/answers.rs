@@ -10,6 +10,7 @@ use tailfold_protocol::{
     live_query::{MAX_ARGUMENT_BYTES, QueryOutcome},
     origin::MAX_ORIGINS_PER_READ,
     records::{InputBatch, KeyQueryBatch, OutputBatch},
+    release::find_page_length,
     shard::{LogKind, ShardRequest, ShardResponse, WorkloadQuery, WorkloadRef},
 };
 use tailfold_shard_state::{ShardState, fingerprint_workload};
@@ -48,8 +49,11 @@ pub fn select_answer(
             return select_workload_answer(describer, store, workload, index, query);
         }
         ShardRequest::FindKeys(queries) => return Ok(Answer::FindKeys(queries.clone())),
-        ShardRequest::ListDeployments { app } => {
-            ShardResponse::Deployments(state.list_deployments(*app).to_vec())
+        ShardRequest::ListDeployments { app, after } => {
+            let start = after.unwrap_or_default().0 as usize;
+            let newer = state.list_deployments(*app).get(start..).unwrap_or_default();
+            let length = after.and_then(|_| find_page_length(newer)).unwrap_or(newer.len());
+            ShardResponse::Deployments(newer[..length].to_vec())
         }
         ShardRequest::GetModule { app, deployment } => {
             let found = state.get_deployment(*app, *deployment).ok_or_else(|| {

@@ -48,7 +48,7 @@ impl PendingRead {
         let app = match &self.request {
             _ if self.session.peer.role == Role::Agent => None,
             ShardRequest::Read { workload: WorkloadRef::Key { app, .. }, .. }
-            | ShardRequest::ListDeployments { app }
+            | ShardRequest::ListDeployments { app, .. }
             | ShardRequest::GetModule { app, .. }
             | ShardRequest::ListWorkloads { app, .. }
             | ShardRequest::Subscribe { app, .. } => Some(*app),

@@ -55,6 +55,11 @@ impl<'a> RecoveryReport<'a> {
             }
         };
         let change_id = xxh3_128_with_seed(&encode_value(&change), map_version);
-        Ok(MetadataRequest::Change { change_id, actor: None, change })
+        Ok(MetadataRequest::Change {
+            change_id,
+            actor: None,
+            change: Box::new(change),
+            expected: None,
+        })
     }
 }

@@ -24,7 +24,12 @@ const MAX_LOG_NODE_COUNT: usize = 6;
 impl Simulation {
     pub fn build_change_request(&mut self, change: Change) -> Request {
         let change_id = self.world.scheduler.random.random();
-        Request::Metadata(MetadataRequest::Change { change_id, actor: None, change })
+        Request::Metadata(MetadataRequest::Change {
+            change_id,
+            actor: None,
+            change: Box::new(change),
+            expected: None,
+        })
     }
 
     /// Returns the request that deploys the next version of the guest. No upgrade between these

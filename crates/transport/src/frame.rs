@@ -9,7 +9,7 @@
 //! handshake negotiates the wire version: see `tls`.
 
 use tailfold_protocol::{
-    LaneId,
+    Error, LaneId,
     codec::{self, DecodeError, EncodeError},
     limits::MAX_FRAME_BYTES,
     message::{Message, UnsupportedMessage},
@@ -59,7 +59,8 @@ pub fn decode_preamble(preamble: [u8; PREAMBLE_BYTES]) -> Result<LaneId, FrameEr
 }
 
 /// Appends the frame of `message` to `buffer`, which is unchanged after an error. For a request that
-/// `version` lacks, appends nothing and returns the response that refuses it.
+/// `version` lacks, appends nothing and returns the response that refuses it. An oversized response
+/// is replaced by an error, so that the connection's other requests continue.
 pub fn encode_frame(
     version: FormatVersion,
     message: &Message,
@@ -79,7 +80,12 @@ pub fn encode_frame(
     let size_bytes = buffer.len() - start - HEADER_BYTES;
     if size_bytes > MAX_FRAME_BYTES {
         buffer.truncate(start);
-        return Err(FrameError::TooLarge(size_bytes));
+        let Message::Response { id, result: Ok(_) } = *message else {
+            return Err(FrameError::TooLarge(size_bytes));
+        };
+        let (size_bytes, limit_bytes) = (size_bytes as u64, MAX_FRAME_BYTES as u64);
+        let error = Error::TooLarge { name: "the response".into(), size_bytes, limit_bytes };
+        return encode_frame(version, &Message::Response { id, result: Err(error) }, buffer);
     }
     buffer[start..start + HEADER_BYTES].copy_from_slice(&(size_bytes as u32).to_le_bytes());
     Ok(None)

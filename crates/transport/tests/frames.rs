@@ -4,11 +4,11 @@ use proptest::{collection::vec, prelude::*};
 use tailfold_protocol::{
     AppId, Error, GroupId, LaneId, NodeId, ProducerId, RequestId, Role, Term,
     access::Token,
-    codec::encode_value,
+    codec::{decode_value, encode_value},
     limits::MAX_FRAME_BYTES,
-    message::{Message, Request},
+    message::{Message, Request, Response},
     records::AppendBatch,
-    shard::{Append, ShardRequest},
+    shard::{Append, ShardRequest, ShardResponse},
     version::FormatVersion,
 };
 use tailfold_transport::frame::{
@@ -34,7 +34,7 @@ fn generate_message() -> impl Strategy<Value = Message> {
             Message::Leaders(leaders.into_iter().map(convert).collect())
         }),
         any::<(u64, u32)>().prop_map(move |(id, app)| {
-            build_request(id, ShardRequest::ListDeployments { app: AppId(app) })
+            build_request(id, ShardRequest::ListDeployments { app: AppId(app), after: None })
         }),
         (any::<u64>(), vec(any::<u8>(), 0..600)).prop_map(move |(sequence, bytes)| {
             let (producer, records) = (ProducerId(1), AppendBatch(bytes));
@@ -115,6 +115,19 @@ proptest! {
 fn refuses_an_oversized_frame_at_its_header() {
     let header = (MAX_FRAME_BYTES as u32 + 1).to_le_bytes();
     assert_eq!(decode_stream(&header, 1).1, Err(FrameError::TooLarge(MAX_FRAME_BYTES + 1)));
+}
+
+#[test]
+fn replaces_an_oversized_response_with_an_error() {
+    let response = Response::Shard(ShardResponse::Bytes(vec![0; MAX_FRAME_BYTES].into()));
+    let (message, mut frame) =
+        (Message::Response { id: RequestId(7), result: Ok(response) }, Vec::new());
+    encode_frame(FormatVersion::LATEST, &message, &mut frame).unwrap();
+    let decoded: Message = decode_value(&frame[size_of::<u32>()..]).unwrap();
+    assert!(matches!(
+        decoded,
+        Message::Response { id: RequestId(7), result: Err(Error::TooLarge { .. }) }
+    ));
 }
 
 #[test]

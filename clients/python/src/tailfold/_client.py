@@ -2,6 +2,7 @@
 
 import json
 import os
+import secrets
 import warnings
 from collections.abc import Iterable, Iterator, Sequence
 from datetime import UTC, datetime
@@ -73,6 +74,12 @@ def _build_allowances(allow_state_change: bool, allow_new_traps: bool) -> dict[s
     }
 
 
+def _build_key_header(idempotency_key: str | None = None) -> dict[str, str]:
+    """Identifies the attempts of one change, so that a late one undoes no later change."""
+    key = secrets.token_hex(16) if idempotency_key is None else quote(idempotency_key)
+    return {"Idempotency-Key": key}
+
+
 class Client:
     """A thread-safe client of one or more gateways.
 
@@ -134,43 +141,52 @@ class Client:
         if send_to is not None:
             query["send_to"] = (send_to if isinstance(send_to, str) else ",".join(send_to)) or app
         path = _build_path(app, None, "", canary=canary_percent, canary_key=canary_key, **query)
-        response = self._send_request("PUT", path, module, _SCAN_TIMEOUT_S)
+        response = self._send_request("PUT", path, module, _SCAN_TIMEOUT_S, _build_key_header())
         return int(json.loads(response)["deployment"])
 
     def promote(
         self, app: str, *, allow_state_change: bool = False, allow_new_traps: bool = False
     ) -> int:
-        """Deploys the canary to every workload, after a dry run. Returns the deployment id.
-
-        It is not retried.
-        """
+        """Deploys the canary to every workload, after a dry run. Returns the deployment id."""
         query = _build_allowances(allow_state_change, allow_new_traps)
         path = _build_path(app, None, "/promote", **query)
-        response = self._transport.send_request("POST", path, None, _SCAN_TIMEOUT_S)
-        return int(json.loads(response)["deployment"])
+        return int(json.loads(self._post_once(path, _SCAN_TIMEOUT_S))["deployment"])
 
-    def rollback(self, app: str, *, allow_state_change: bool = False) -> Rollback:
+    def rollback(
+        self, app: str, *, allow_state_change: bool = False, idempotency_key: str | None = None
+    ) -> Rollback:
         """Withdraws the canary, or else the latest deployment. Returns the new deployment id.
 
-        A workload that would lose a value pauses, unless `allow_state_change` is set. It is not
-        retried, because each request goes one deployment further back.
+        A workload that would lose a value pauses, unless `allow_state_change` is set. Each call
+        goes one deployment further back, unless it repeats the `idempotency_key` of an earlier one.
         """
         path = _build_path(app, None, "/rollback", allow_state_change=allow_state_change or None)
-        report = json.loads(self._transport.send_request("POST", path, None, _SCAN_TIMEOUT_S))
+        report = json.loads(self._post_once(path, _SCAN_TIMEOUT_S, idempotency_key))
         return Rollback(report["deployment"], report.get("forecast"))
 
     def pause(self, app: str, key: str | None = None) -> None:
         """Stops processing the workload `key`, or all of `app`. Inputs are still saved."""
-        self._send_request("POST", _build_path(app, None, "/pause", key=key))
+        path = _build_path(app, None, "/pause", key=key)
+        self._send_request("POST", path, headers=_build_key_header())
 
-    def resume(self, app: str, key: str | None = None, *, skip_input: bool = False) -> None:
+    def resume(
+        self,
+        app: str,
+        key: str | None = None,
+        *,
+        skip_input: bool = False,
+        idempotency_key: str | None = None,
+    ) -> None:
         """Continues the workload `key`, or all of `app`.
 
-        `skip_input` rejects the input at the pause. That is not retried, because a second request
-        could skip the next input too.
+        `skip_input` rejects the input at the pause. A call that repeats the `idempotency_key` of an
+        earlier one has no further effect.
         """
-        send_request = self._transport.send_request if skip_input else self._send_request
-        send_request("POST", _build_path(app, None, "/resume", key=key, skip_input=skip_input))
+        path = _build_path(app, None, "/resume", key=key, skip_input=skip_input)
+        if skip_input:
+            self._post_once(path, None, idempotency_key)
+        else:
+            self._send_request("POST", path, headers=_build_key_header(idempotency_key))
 
     def resume_cluster(self) -> None:
         """Ends the pause in which a restored cluster starts. Other pauses remain.
@@ -341,13 +357,39 @@ class Client:
             yield from lines
             offset = lines[-1]["offset"] + 1
 
+    def _post_once(
+        self, path: str, timeout_s: float | None, idempotency_key: str | None = None
+    ) -> bytes:
+        """Retries a change that must not act twice. An older gateway, which cannot recognize a
+        retry, refuses `idempotent`, and receives the change only if no attempt can have acted."""
+        backoff, headers = Backoff(self._timeout_s), _build_key_header(idempotency_key)
+        keyed_path = f"{path}{'&' if '?' in path else '?'}idempotent=true"
+        unknown_error = None
+        while True:
+            try:
+                return self._transport.send_request("POST", keyed_path, None, timeout_s, headers)
+            except TailfoldError as error:
+                if error.code == "invalid_request" and "field `idempotent`" in error.message:
+                    if unknown_error or idempotency_key is not None:
+                        raise (unknown_error or error) from None
+                    return self._transport.send_request("POST", path, None, timeout_s)
+                if not backoff.wait_for_retry(error):
+                    raise
+                if error.outcome != "not_saved":
+                    unknown_error = error
+
     def _send_request(
-        self, method: str, path: str, body: bytes | None = None, timeout_s: float | None = None
+        self,
+        method: str,
+        path: str,
+        body: bytes | None = None,
+        timeout_s: float | None = None,
+        headers: dict[str, str] | None = None,
     ) -> bytes:
         backoff = Backoff(self._timeout_s)
         while True:
             try:
-                return self._transport.send_request(method, path, body, timeout_s)
+                return self._transport.send_request(method, path, body, timeout_s, headers)
             except TailfoldError as error:
                 if not backoff.wait_for_retry(error):
                     raise

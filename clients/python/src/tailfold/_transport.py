@@ -86,10 +86,15 @@ class Transport:
             idle[1].close()
 
     def send_request(
-        self, method: str, path: str, body: bytes | None = None, timeout_s: float | None = None
+        self,
+        method: str,
+        path: str,
+        body: bytes | None = None,
+        timeout_s: float | None = None,
+        headers: dict[str, str] | None = None,
     ) -> bytes:
         timeout_s = timeout_s or self._attempt_timeout_s
-        with self._open_response(method, path, body, timeout_s) as response:
+        with self._open_response(method, path, body, timeout_s, headers) as response:
             return response.read()
 
     def stream_lines(self, path: str) -> Iterator[list[dict[str, Any]]]:
@@ -124,8 +129,14 @@ class Transport:
 
     @contextmanager
     def _open_response(
-        self, method: str, path: str, body: bytes | None, timeout_s: float
+        self,
+        method: str,
+        path: str,
+        body: bytes | None,
+        timeout_s: float,
+        headers: dict[str, str] | None = None,
     ) -> Iterator[http.client.HTTPResponse]:
+        headers = self._headers | (headers or {})
         url_index = self._url_index
         url = self._urls[url_index]
         connection = self._get_connection(url_index)
@@ -137,7 +148,7 @@ class Transport:
                     connection.connect()
                 connection.sock.settimeout(timeout_s)
                 is_sent = True
-                connection.request(method, url.path.rstrip("/") + path, body, self._headers)
+                connection.request(method, url.path.rstrip("/") + path, body, headers)
                 response = connection.getresponse()
                 if response.status >= 300:
                     raise _read_error(response)

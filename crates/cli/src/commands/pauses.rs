@@ -8,6 +8,7 @@ use tailfold_protocol::{
     restore_pause::RestorePhase,
 };
 
+use super::releases::RetryArguments;
 use crate::{
     connection::ClusterArguments,
     output::{OutputArguments, escape_controls, print_note},
@@ -41,6 +42,8 @@ pub struct ResumeArguments {
     /// fault caused a pause
     #[arg(long)]
     skip_input: bool,
+    #[command(flatten)]
+    retry: RetryArguments,
     #[command(flatten)]
     output: OutputArguments,
     #[command(flatten)]
@@ -155,12 +158,12 @@ async fn describe_remaining_pause(
 }
 
 pub async fn resume_workloads(
-    ResumeArguments { app, key, skip_input, output, cluster, .. }: ResumeArguments,
+    ResumeArguments { app, key, skip_input, retry, output, cluster, .. }: ResumeArguments,
 ) -> anyhow::Result<()> {
     let Some(app) = app else { return resume_cluster(&cluster, output).await };
     let workloads = Arguments { app, key, output, cluster };
-    let (client, app, key) =
-        (workloads.cluster.connect_client().await?, &workloads.app, workloads.key.as_deref());
+    let client = retry.bind_client(workloads.cluster.connect_client().await?);
+    let (app, key) = (&workloads.app, workloads.key.as_deref());
     if skip_input {
         client.skip_inputs(app, key, None).await?;
         return workloads

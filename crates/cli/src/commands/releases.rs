@@ -111,6 +111,22 @@ pub async fn promote_canary(arguments: PromoteArguments) -> anyhow::Result<()> {
 }
 
 #[derive(clap::Args)]
+pub struct RetryArguments {
+    /// Makes a repetition of this command with the same value have no further effect
+    #[arg(long, value_name = "TEXT", value_parser = clap::builder::NonEmptyStringValueParser::new())]
+    idempotency_key: Option<String>,
+}
+
+impl RetryArguments {
+    pub fn bind_client(&self, client: Client) -> Client {
+        match &self.idempotency_key {
+            Some(key) => client.with_idempotency_key(key.as_bytes()),
+            None => client,
+        }
+    }
+}
+
+#[derive(clap::Args)]
 pub struct RollbackArguments {
     app: String,
     /// Let workloads lose values instead of pausing. Directly after a rollback without this option,
@@ -118,14 +134,16 @@ pub struct RollbackArguments {
     #[arg(long)]
     allow_state_change: bool,
     #[command(flatten)]
+    retry: RetryArguments,
+    #[command(flatten)]
     output: OutputArguments,
     #[command(flatten)]
     cluster: ClusterArguments,
 }
 
 pub async fn roll_back(arguments: RollbackArguments) -> anyhow::Result<()> {
-    let RollbackArguments { app, allow_state_change, output, cluster } = arguments;
-    let client = cluster.connect_client().await?;
+    let RollbackArguments { app, allow_state_change, retry, output, cluster } = arguments;
+    let client = retry.bind_client(cluster.connect_client().await?);
     let auditor = Auditor::new(Runtime::new(RuntimeConfig::default())?);
     let options = CopyOptions { allows_state_change: allow_state_change, actor: None };
     let mut report = tailfold_deploy::roll_back(&client, &app, options).await?;

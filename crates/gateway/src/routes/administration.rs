@@ -10,6 +10,7 @@ use crate::{
     administration::{AdminLogEntry, RetentionChange, RetentionReport},
     error::ApiError,
     extract::{NoParameters, Path, Query},
+    idempotency_key::ChangeKey,
     lines::LineEncoder,
     tokens::{CreatedToken, TokenDefinition, TokenUpdate, list_grants},
 };
@@ -53,13 +54,15 @@ pub(super) async fn list_tokens(
 )]
 pub(super) async fn update_token(
     caller: Caller,
+    change_key: ChangeKey,
     Path(name): Path<String>,
     _: Query<NoParameters>,
     request: Request,
 ) -> Result<StatusCode, ApiError> {
     caller.authorize_cluster(Action::Administer)?;
     let TokenUpdate { allow_non_idempotent } = caller.read_json(request).await?;
-    caller.gateway.client.update_token(&name, allow_non_idempotent, caller.get_actor()).await?;
+    let client = change_key.bind_client(&caller.gateway.client);
+    client.update_token(&name, allow_non_idempotent, caller.get_actor()).await?;
     Ok(StatusCode::NO_CONTENT)
 }
 
@@ -70,11 +73,13 @@ pub(super) async fn update_token(
 )]
 pub(super) async fn revoke_token(
     caller: Caller,
+    change_key: ChangeKey,
     Path(name): Path<String>,
     _: Query<NoParameters>,
 ) -> Result<StatusCode, ApiError> {
     caller.authorize_cluster(Action::Administer)?;
-    caller.gateway.client.apply_change(Change::RevokeToken { name }, caller.get_actor()).await?;
+    let client = change_key.bind_client(&caller.gateway.client);
+    client.apply_change(Change::RevokeToken { name }, caller.get_actor()).await?;
     Ok(StatusCode::NO_CONTENT)
 }
 
@@ -110,6 +115,7 @@ struct RetentionRequest {
 )]
 pub(super) async fn change_retention(
     caller: Caller,
+    change_key: ChangeKey,
     _: Query<NoParameters>,
     request: Request,
 ) -> Result<Json<RetentionReport>, ApiError> {
@@ -124,7 +130,8 @@ pub(super) async fn change_retention(
             .transpose()?,
         confirm_deletion: request.confirm_deletion,
     };
-    Ok(Json(change.apply_to(&caller.gateway.client, caller.get_actor()).await?))
+    let client = change_key.bind_client(&caller.gateway.client);
+    Ok(Json(change.apply_to(&client, caller.get_actor()).await?))
 }
 
 #[derive(Deserialize, utoipa::IntoParams)]

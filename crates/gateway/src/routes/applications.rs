@@ -17,6 +17,7 @@ use crate::{
     access::Caller,
     error::ApiError,
     extract::{AppPath, NoParameters, Path, Query, SendTo},
+    idempotency_key::ChangeKey,
     status::{ApplicationReport, list_application_reports},
 };
 
@@ -106,6 +107,7 @@ impl DeployParameters {
 )]
 pub(super) async fn deploy_module(
     caller: Caller,
+    change_key: ChangeKey,
     Path(AppPath { app }): Path<AppPath>,
     send_to: SendTo,
     Query(parameters): Query<DeployParameters>,
@@ -119,9 +121,8 @@ pub(super) async fn deploy_module(
     for app in options.release.list_receivers() {
         caller.grant.authorize_action(Action::Append, Scope::Workloads { app, key_prefix: "" })?;
     }
-    Ok(Json(
-        deploy_source(&gateway.audit_client, &caller.get_auditor(), &app, source, options).await?,
-    ))
+    let client = change_key.bind_client(&gateway.audit_client);
+    Ok(Json(deploy_source(&client, &caller.get_auditor(), &app, source, options).await?))
 }
 
 #[derive(Deserialize, utoipa::IntoParams)]

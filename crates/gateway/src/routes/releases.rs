@@ -14,6 +14,7 @@ use crate::{
     access::Caller,
     error::ApiError,
     extract::{AppPath, NoParameters, Path, Query},
+    idempotency_key::ChangeKey,
     lines::LineEncoder,
 };
 
@@ -24,10 +25,13 @@ const FORECAST_TIMEOUT: Duration = Duration::from_secs(5);
 #[serde(deny_unknown_fields)]
 #[into_params(parameter_in = Query)]
 pub(super) struct PromoteParameters {
-    /// Accepts lost values and failed migrations, as it does if the canary allows them.
+    /// Accepts lost values and failed migrations, as it can by inheritance from the canary.
     allow_state_change: Option<bool>,
     /// Accepts the traps and the exceeded limits that the dry run finds.
     allow_new_traps: Option<bool>,
+    /// Requires an `Idempotency-Key`. A gateway that would ignore that header refuses this parameter.
+    #[serde(default)]
+    idempotent: bool,
 }
 
 /// Deploy the canary to every workload
@@ -40,6 +44,7 @@ pub(super) struct PromoteParameters {
 )]
 pub(super) async fn promote_canary(
     caller: Caller,
+    change_key: ChangeKey,
     Path(AppPath { app }): Path<AppPath>,
     Query(parameters): Query<PromoteParameters>,
 ) -> Result<Json<DeployReport>, ApiError> {
@@ -48,7 +53,9 @@ pub(super) async fn promote_canary(
         state_change: parameters.allow_state_change == Some(true),
         new_traps: parameters.allow_new_traps == Some(true),
     };
-    let (client, auditor) = (&caller.gateway.audit_client, caller.get_auditor());
+    change_key.check_presence(parameters.idempotent)?;
+    let (client, auditor) =
+        (&change_key.bind_client(&caller.gateway.audit_client), caller.get_auditor());
     let actor = caller.get_actor();
     Ok(Json(tailfold_deploy::promote_canary(client, &auditor, &app, allowances, actor).await?))
 }
@@ -59,26 +66,32 @@ pub(super) async fn promote_canary(
 pub(super) struct RollbackParameters {
     /// Lets workloads lose values instead of pausing. After a rollback without it, repeats that one.
     allow_state_change: Option<bool>,
+    /// Requires an `Idempotency-Key`. A gateway that would ignore that header refuses this parameter.
+    #[serde(default)]
+    idempotent: bool,
 }
 
 /// Withdraw the canary, or else the latest deployment
 ///
-/// Each request goes one deployment further back. It takes effect at once, and `forecast` then
-/// counts the workloads that will pause, for at most 5 s.
+/// Each request goes one deployment further back, unless it repeats an `Idempotency-Key`. It takes
+/// effect at once, and `forecast` then counts the workloads that will pause, for at most 5 s.
 #[utoipa::path(
     post, path = "/v1/apps/{app}/rollback", tag = "applications", params(AppPath, RollbackParameters),
     responses((status = 200, body = DeployReport, description = "Installed in every shard"))
 )]
 pub(super) async fn roll_back(
     caller: Caller,
+    change_key: ChangeKey,
     Path(AppPath { app }): Path<AppPath>,
     Query(parameters): Query<RollbackParameters>,
 ) -> Result<Json<DeployReport>, ApiError> {
     caller.authorize_prefix(Action::Administer, &app, "").await?;
+    change_key.check_presence(parameters.idempotent)?;
     let (gateway, allows_state_change) =
         (&caller.gateway, parameters.allow_state_change == Some(true));
     let options = CopyOptions { allows_state_change, actor: caller.get_actor() };
-    let mut report = tailfold_deploy::roll_back(&gateway.client, &app, options).await?;
+    let client = change_key.bind_client(&gateway.client);
+    let mut report = tailfold_deploy::roll_back(&client, &app, options).await?;
     report.add_forecast(&gateway.audit_client, &caller.get_auditor(), FORECAST_TIMEOUT).await;
     Ok(Json(report))
 }
@@ -98,11 +111,13 @@ pub(super) struct PauseParameters {
 )]
 pub(super) async fn pause_workloads(
     caller: Caller,
+    change_key: ChangeKey,
     Path(AppPath { app }): Path<AppPath>,
     Query(PauseParameters { key }): Query<PauseParameters>,
 ) -> Result<StatusCode, ApiError> {
     caller.authorize_prefix(Action::Administer, &app, "").await?;
-    caller.gateway.client.pause_workloads(&app, key.as_deref(), caller.get_actor()).await?;
+    let client = change_key.bind_client(&caller.gateway.client);
+    client.pause_workloads(&app, key.as_deref(), caller.get_actor()).await?;
     Ok(StatusCode::NO_CONTENT)
 }
 
@@ -115,6 +130,9 @@ pub(super) struct ResumeParameters {
     /// Rejects the input at which `key` is paused, or each input whose fault caused a pause.
     #[serde(default)]
     skip_input: bool,
+    /// Requires an `Idempotency-Key`. A gateway that would ignore that header refuses this parameter.
+    #[serde(default)]
+    idempotent: bool,
 }
 
 /// Continue processing inputs
@@ -124,11 +142,14 @@ pub(super) struct ResumeParameters {
 )]
 pub(super) async fn resume_workloads(
     caller: Caller,
+    change_key: ChangeKey,
     Path(AppPath { app }): Path<AppPath>,
-    Query(ResumeParameters { key, skip_input }): Query<ResumeParameters>,
+    Query(ResumeParameters { key, skip_input, idempotent }): Query<ResumeParameters>,
 ) -> Result<StatusCode, ApiError> {
     caller.authorize_prefix(Action::Administer, &app, "").await?;
-    let (client, key, actor) = (&caller.gateway.client, key.as_deref(), caller.get_actor());
+    change_key.check_presence(idempotent)?;
+    let client = change_key.bind_client(&caller.gateway.client);
+    let (key, actor) = (key.as_deref(), caller.get_actor());
     match skip_input {
         true => client.skip_inputs(&app, key, actor).await?,
         false => client.resume_workloads(&app, key, actor).await?,

@@ -68,8 +68,12 @@ impl Lane {
         if let Some(change) =
             activation.or_else(|| self.controller.tick(&lane.info, &lane.peers, is_leading))
         {
-            let request =
-                MetadataRequest::Change { change_id: lane.random.random(), actor: None, change };
+            let request = MetadataRequest::Change {
+                change_id: lane.random.random(),
+                actor: None,
+                change: Box::new(change),
+                expected: None,
+            };
             let (id, group, request) =
                 (RequestId(0), GroupId::METADATA, Request::Metadata(request));
             let peer = lane.info.get_node_id();

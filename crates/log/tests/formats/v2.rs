@@ -139,7 +139,12 @@ fn a_client_directory_states_no_version_that_release_0_2_cannot_read() {
 #[test]
 fn a_new_request_is_refused_without_being_sent() {
     let change = Change::ActivateVersion { version: V3, map_version: 1 };
-    let request = Request::Metadata(MetadataRequest::Change { change_id: 1, actor: None, change });
+    let request = Request::Metadata(MetadataRequest::Change {
+        change_id: 1,
+        actor: None,
+        change: Box::new(change),
+        expected: None,
+    });
     let (id, mut bytes) = (RequestId(7), Vec::new());
     let result =
         Message::Request { id, group: GroupId::METADATA, request }.encode_for_peer(V2, &mut bytes);

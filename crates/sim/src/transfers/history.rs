@@ -157,9 +157,10 @@ impl Simulation {
             outputs.0.extend(batch.0);
         }
         let shard = self.world.config.initial_map.locate_shard(APP, key);
-        match self
-            .require_response(shard, Request::Shard(ShardRequest::ListDeployments { app: APP }))?
-        {
+        match self.require_response(
+            shard,
+            Request::Shard(ShardRequest::ListDeployments { app: APP, after: None }),
+        )? {
             Response::Shard(ShardResponse::Deployments(deployments)) => {
                 Ok(Some(StoredHistory { info: *info, deployments, inputs, outputs }))
             }

@@ -48,7 +48,7 @@ impl Simulation {
         let map = client.get_cluster_map().clone();
         for shard in map.list_shards() {
             for app in (0..map.applications.len() as u32).map(AppId) {
-                let request = Request::Shard(ShardRequest::ListDeployments { app });
+                let request = Request::Shard(ShardRequest::ListDeployments { app, after: None });
                 let result = self.send_request(Recipient::Leader(shard), request, MAX_STALL)?;
                 if matches!(result, Ok(Response::Shard(ShardResponse::Deployments(all))) if all.is_empty())
                 {

@@ -68,9 +68,10 @@ impl Simulation {
 
     pub fn fetch_deployments(&mut self, workload: usize) -> Result<Vec<Deployment>, Violation> {
         let shard = self.locate_shard(workload);
-        match self
-            .require_response(shard, Request::Shard(ShardRequest::ListDeployments { app: APP }))?
-        {
+        match self.require_response(
+            shard,
+            Request::Shard(ShardRequest::ListDeployments { app: APP, after: None }),
+        )? {
             Response::Shard(ShardResponse::Deployments(deployments)) => Ok(deployments),
             _ => fail!(Durability, "shard {shard} does not list its deployments"),
         }

@@ -112,10 +112,32 @@ async fn promote_does_not_extend_one_workload_s_accepted_loss_to_the_others() {
         assert_eq!(fixture.wait_for_pause("kept").await, json!([1, "state_change"]));
     }
 
-    // The canary of another module is the same change for every workload.
-    fixture.run_checked("deploy bank trapping.wat --canary-key dropped --allow-state-change").await;
+    // A percentage of another module is the same change for every workload.
+    fixture.run_checked("deploy bank trapping.wat --canary 0.0001% --allow-state-change").await;
     fixture.run_checked("promote bank").await;
     assert_eq!(fixture.fetch_last_output("kept").await, "2");
+}
+
+#[tokio::test]
+async fn promote_does_not_extend_a_loss_that_was_accepted_during_a_canary() {
+    let fixture = Fixture::start_narrow_bank().await;
+    fixture.run_checked("deploy bank wide.wat").await;
+    fixture.append_and_wait("kept", "1k").await;
+    for options in [
+        "--canary-key dropped --allow-state-change",
+        "--canary 0.0002%",
+        "--canary 0.0001% --allow-state-change",
+        "--canary-key dropped --allow-state-change",
+    ] {
+        fixture.run_checked(&format!("deploy bank narrow.wat {options}")).await;
+        fixture.run_command("promote bank", "").await.assert_command_failure("1 states would lose");
+    }
+
+    // The Rust method has no dry run.
+    let client = Client::connect(fixture.cluster.get_client_config()).await.unwrap();
+    assert!(!client.promote_canary("bank", None).await.unwrap().allows_state_change);
+    fixture.append_amounts("kept", "2").await;
+    assert_eq!(fixture.wait_for_pause("kept").await, json!([1, "state_change"]));
 }
 
 #[tokio::test]
