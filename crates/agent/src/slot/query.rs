@@ -66,7 +66,12 @@ impl Slot {
         let gas_allowance = self.get_inline_gas(scope);
         for _ in 0..MAX_ATTEMPTS_PER_QUANTUM {
             let Some(pending) = &mut self.queries else { return WakeCondition::Event };
-            while pending.queue.pop_front_if(|(_, deadline)| *deadline <= scope.now).is_some() {}
+            // The leader asks again if a later request has joined the query.
+            while let Some((query, _)) =
+                pending.queue.pop_front_if(|(_, deadline)| *deadline <= scope.now)
+            {
+                send_reply(scope, &query, None);
+            }
             let Some((query, _)) = pending.queue.front() else {
                 self.queries = None;
                 return WakeCondition::Event;

@@ -78,6 +78,8 @@ pub struct Cluster {
     pub agents: BTreeMap<NodeId, AgentNode>,
     pub model: Model,
     pub wires: Wires,
+    /// The offset of each answered live query, or `None` for one that timed out.
+    pub query_offsets: Vec<Option<u64>>,
     log: LogNode,
     agent_config: AgentConfig,
     connection: ConnectionId,
@@ -143,6 +145,7 @@ impl Cluster {
             model: Model::default(),
             connection: NodeNetwork { node: CLIENT, wires: &mut wires }.connect(&target),
             wires,
+            query_offsets: Vec::new(),
             log: LogNode::new(map, dispatch_config),
             agent_config,
             producer: ProducerId(0),
@@ -342,6 +345,12 @@ impl Cluster {
         self.send_request_with_id(id, ShardRequest::Read { workload, query });
     }
 
+    pub fn send_live_query(&mut self, key: &str) {
+        let workload = WorkloadRef::Key { app: get_app(key), key: self.complete_key(key) };
+        let query = WorkloadQuery::LiveState { argument: Default::default() };
+        self.send_request(ShardRequest::Read { workload, query });
+    }
+
     fn call(&mut self, request: ShardRequest) -> ShardResponse {
         self.send_request(request);
         self.wait_until(|cluster| cluster.response.is_some());
@@ -442,6 +451,12 @@ impl Cluster {
             Ok(Response::Shard(ShardResponse::Appended(_))) => {
                 self.sequence += 1;
                 self.unacknowledged.remove(0);
+            }
+            Ok(Response::Shard(ShardResponse::LiveState { offset, .. })) => {
+                self.query_offsets.push(Some(offset.0))
+            }
+            Err(Error::Unavailable(cause)) if cause.contains("required_offset=") => {
+                self.query_offsets.push(None)
             }
             Ok(Response::Shard(response)) => self.response = Some(response),
             // `change_leader` repeats the requests that these answer.

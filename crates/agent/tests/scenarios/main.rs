@@ -3,6 +3,7 @@
 mod cluster;
 mod input_digests;
 mod isolation;
+mod live_queries;
 mod log_node;
 mod model;
 mod network;

@@ -174,7 +174,7 @@ impl LiveQueries {
         while let Some(key @ (workload, id)) = self.changed.pop() {
             let Some(evaluation) = self.evaluations.get_mut(&key) else { continue };
             if evaluation.is_decided() {
-                self.finish_evaluation(context, key);
+                self.finish_evaluation(context, state, key);
             } else if evaluation.answer.is_none()
                 && let Some(min_offset) =
                     evaluation.waiters.iter().map(|waiter| waiter.min_offset).max()
@@ -192,7 +192,12 @@ impl LiveQueries {
     }
 
     /// Answers the waiters that a decided evaluation satisfies, and starts another for the rest.
-    fn finish_evaluation(&mut self, context: &mut Context<'_>, key: EvaluationKey) {
+    fn finish_evaluation(
+        &mut self,
+        context: &mut Context<'_>,
+        state: &ShardState,
+        key: EvaluationKey,
+    ) {
         let mut evaluation = self.evaluations.remove(&key).expect("the caller found it");
         let QueryAnswer { offset, chain_hash, outcome } =
             evaluation.answer.take().expect("a decided evaluation has an answer");
@@ -206,6 +211,9 @@ impl LiveQueries {
             self.cache.insert_outcome((key.0, evaluation.argument.clone()), offset, outcome);
         }
         if !evaluation.waiters.is_empty() {
+            // `commits` lacks the steps that followed the decision.
+            let Position { next_input_offset, chain_hash, .. } = state.workloads[key.0].position;
+            evaluation.commits = vec![(next_input_offset, chain_hash)];
             self.start_evaluation(evaluation, key.0);
         }
     }
