@@ -67,6 +67,9 @@ pub trait Consensus {
     /// applied at that index or [`Service::handle_leadership_change`] is called first.
     fn propose_entry(&mut self, data: Bytes) -> LogIndex;
 
+    /// Ends the leadership. [`Service::handle_leadership_change`] precedes any other call.
+    fn step_down(&mut self);
+
     /// Starts a read-index round. [`Service::handle_read_barrier`] follows with `barrier_id` once
     /// a majority has confirmed the leadership and the read index is applied, unless the
     /// leadership changes first. `barrier_id` must increase.

@@ -196,11 +196,7 @@ impl SpeculativeInputs {
                     .expect("the leader validated the records before proposing them");
             }
             let Some(&(record, index)) = group.get(group_index) else { break };
-            let Some(index) = index else {
-                self.unpredicted_workloads
-                    .insert(fingerprint_workload(record.app, record.key), timestamp);
-                continue;
-            };
+            // A record of a new workload can have a key conflict too, which stops its session.
             let original = found_keys.and_then(|keys| keys.get(&record_index)).copied();
             if let Some(outcome) = find_retry_outcome(original, key_expiry, record.data) {
                 if append.is_some_and(|append| stops_session(append, outcome)) {
@@ -209,14 +205,16 @@ impl SpeculativeInputs {
                 continue;
             }
             let is_repeated = |key| self.key_fingerprints.insert(key, timestamp).is_some();
-            if fingerprint_key(&record).is_some_and(is_repeated)
-                || !self.predict_input(
-                    state,
-                    (index, timestamp),
-                    (EncodedCause::default(), record.data),
-                    visit,
-                )
-            {
+            if fingerprint_key(&record).is_some_and(is_repeated) {
+                return false;
+            }
+            let Some(index) = index else {
+                self.unpredicted_workloads
+                    .insert(fingerprint_workload(record.app, record.key), timestamp);
+                continue;
+            };
+            let input = (EncodedCause::default(), record.data);
+            if !self.predict_input(state, (index, timestamp), input, visit) {
                 return false;
             }
         }
@@ -275,17 +273,21 @@ impl SpeculativeInputs {
 
     #[inline]
     pub fn record_applied_input(&mut self, index: WorkloadIndex, input: &InputRecord<'_>) {
-        let is_speculative = |next: &mut (_, _, _)| (next.0, next.2) == (index, input.timestamp);
-        if let Some((_, offset, _)) = self.inputs.pop_front_if(is_speculative) {
-            assert_eq!(offset, input.offset, "the saved offset differs from the speculative one");
-            if self.input_tails[&index] == offset + 1 {
-                self.input_tails.remove(&index);
-            }
+        let saved = (index, input.offset, input.timestamp);
+        if self.inputs.pop_front_if(|next| *next == saved).is_some()
+            && self.input_tails[&index] == input.offset + 1
+        {
+            self.input_tails.remove(&index);
         }
     }
 
-    /// `time` is the shard time after the entry.
-    pub fn record_applied_entry(&mut self, time: Timestamp) {
+    /// `time` is the shard time after the entry. Returns a speculative input that the entry did not
+    /// save, after which the leadership must end so that the agents discard it.
+    #[must_use]
+    pub fn record_applied_entry(
+        &mut self,
+        time: Timestamp,
+    ) -> Option<(WorkloadIndex, InputOffset)> {
         self.entries.pop_front_if(|entry| entry.time <= time);
         self.next_sequences.retain(|_, (_, append_time)| *append_time > time);
         self.kafka_streams.record_applied_entry(time);
@@ -296,6 +298,6 @@ impl SpeculativeInputs {
             map.shrink_to(4 * map.len().max(64));
         }
         let unsaved = self.inputs.front().filter(|(.., timestamp)| *timestamp <= time);
-        assert!(unsaved.is_none(), "a speculative input was not saved: {unsaved:?}");
+        unsaved.map(|&(index, offset, _)| (index, offset))
     }
 }

@@ -8,7 +8,7 @@ use tailfold_protocol::{
     codec::{encode_into, encode_value},
     deployment::{Deployment, MigrationVerdict},
     input_digest::InputDigest,
-    records::{AppendOutcome, InputRecord, OutputBody},
+    records::{AppendOutcome, AppendRecord, InputRecord, OutputBody},
     step::*,
     version::FormatVersion,
     *,
@@ -268,7 +268,7 @@ fn predict_offsets(first: Command, delay: Duration, next_sequence: u64) -> [Vec<
             .state
             .apply_entry(&encode_entry(time, &command), &mut shard.store, &mut checker)
             .unwrap();
-        checker.0.record_applied_entry(shard.state.time);
+        assert_eq!(checker.0.record_applied_entry(shard.state.time), None);
         offsets
     })
 }
@@ -296,6 +296,29 @@ fn speculation_waits_only_for_an_entry_with_an_uncertain_effect() {
             "{first:?}"
         );
     }
+}
+
+#[test]
+fn predicts_nothing_after_a_key_conflict_in_a_new_workload() {
+    let Command::Append(mut append) = build_append(1, "new merchant", &["key"]) else { panic!() };
+    append.stops_at_conflict = true;
+    for (key, idempotency_key) in [("new merchant", b"key".as_slice()), ("merchant", b"")] {
+        append.records.push(&AppendRecord { app: APP, key, idempotency_key, data: b"other" });
+    }
+    let offsets = predict_offsets(Command::Append(append), Duration::ZERO, 2);
+    assert!(offsets.iter().all(Vec::is_empty), "{offsets:?}");
+}
+
+#[test]
+fn reports_a_speculative_input_that_its_entry_did_not_save() {
+    let mut shard = TestShard::new();
+    shard.apply_command(build_append(0, "merchant", &[""]));
+    let mut inputs = SpeculativeInputs::default();
+    inputs.begin_entry(&shard.state, shard.clock);
+    inputs.push_command(build_append(1, "merchant", &[""]));
+    assert!(inputs.visit_new_inputs(&shard.state, |_, _, _| ()));
+    let unsaved = inputs.record_applied_entry(inputs.get_entry_time());
+    assert_eq!(unsaved, Some((WorkloadIndex(0), InputOffset(1))));
 }
 
 #[test]

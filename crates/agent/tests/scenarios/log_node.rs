@@ -77,6 +77,10 @@ impl Consensus for SingleReplica {
         LogIndex(0)
     }
 
+    fn step_down(&mut self) {
+        *self = Self { term: self.term + 1, ..Self::default() };
+    }
+
     fn request_read_barrier(&mut self, barrier_id: u64) {
         self.barrier_id = Some(barrier_id);
     }
@@ -142,8 +146,7 @@ impl LogNode {
 
     /// Starts a new term, and loses the uncommitted entries.
     pub fn change_leader(&mut self) {
-        self.consensus =
-            SingleReplica { term: self.consensus.term + 1, ..SingleReplica::default() };
+        self.consensus.step_down();
     }
 
     pub fn run_round(&mut self, now: Now, wires: &mut Wires) {

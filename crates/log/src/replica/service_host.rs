@@ -75,6 +75,10 @@ impl Consensus for ConsensusView<'_> {
         index
     }
 
+    fn step_down(&mut self) {
+        self.raft.step_down();
+    }
+
     fn request_read_barrier(&mut self, barrier_id: u64) {
         self.raft.request_read_barrier(barrier_id);
     }

@@ -158,7 +158,17 @@ impl Leader {
             &mut LeaderObserver { leader: self, context, applied_at },
         )?;
         self.proposals.record_applied_entry();
-        self.proposals.speculative_inputs.record_applied_entry(state.time);
+        if let Some((workload, offset)) =
+            self.proposals.speculative_inputs.record_applied_entry(state.time)
+        {
+            // Debug builds panic, so that tests and simulations detect the wrong prediction.
+            debug_assert!(
+                false,
+                "input {offset} of workload {workload} was predicted and not saved"
+            );
+            tracing::error!(shard = %context.group, %workload, %offset, "stepping down, because a speculative input was not saved");
+            context.consensus.step_down();
+        }
         self.last_entry_at = context.now.monotonic;
         Ok(())
     }
