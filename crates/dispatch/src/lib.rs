@@ -351,6 +351,14 @@ impl Dispatcher {
         deadline
     }
 
+    /// A held workload has no owner, because the shard would not propose its next step.
+    pub fn set_held(&mut self, state: &ShardState, index: WorkloadIndex, is_held: bool) {
+        let Router { agent_table, routes, .. } = &mut self.router;
+        let route = routes.get_route(agent_table, index);
+        route.is_held = is_held;
+        route.reconcile(agent_table, index, &state.workloads[index]);
+    }
+
     pub fn get_backlog(&self, app: AppId) -> Backlog {
         self.router.backlogs.get_backlog(app)
     }

@@ -59,6 +59,8 @@ pub(crate) struct Route {
     pub is_slow_to_restore: bool,
     /// Whether inputs have waited for long although the owner responds.
     pub is_stalled: bool,
+    /// Whether the next step lacks credit.
+    pub is_held: bool,
     pub is_watched: bool,
 }
 
@@ -206,6 +208,10 @@ impl Route {
         index: WorkloadIndex,
         app: AppId,
     ) -> Option<Plan> {
+        if self.is_held {
+            let standbys = self.feeds.iter().filter(|feed| !feed.role.is_owner);
+            return Some(standbys.map(|feed| (feed.link, feed.role)).collect());
+        }
         let policy = agent_table.config.takeover_policy;
         let intended = agent_table.select_owner(index, app)?;
         let has_second_owner = self.is_stalled || policy == TakeoverPolicy::TwoOwnersForTests;

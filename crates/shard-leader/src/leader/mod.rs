@@ -271,7 +271,13 @@ impl Leader {
             is_disk_full,
         };
         let timer_deadline = self.timer_scheduler.poll(context, credit, proposals);
-        select_earliest(timer_deadline, proposals.propose_entry(context, store, credit))
+        let mut deadline = proposals.propose_entry(context, store, credit);
+        for (index, is_held) in proposals.take_hold_changes() {
+            dispatcher.set_held(state, index, is_held);
+            // The next poll sends the change to the agents.
+            deadline = Some(now);
+        }
+        select_earliest(timer_deadline, deadline)
     }
 
     /// Does a bounded part of the work that neither a producer nor a subscriber at the tail waits for.

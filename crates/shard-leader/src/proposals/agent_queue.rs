@@ -1,7 +1,7 @@
 //! Holds agents' steps and snapshot parts until their application has a turn and credit.
 //!
 //! A workload's steps keep their order, and so do its snapshot parts. A snapshot part follows the
-//! steps that arrived before it, unless those are held.
+//! steps that arrived before it, unless those lack credit.
 
 use std::collections::BTreeMap;
 
@@ -88,6 +88,10 @@ impl AgentQueue {
         self.held_steps.find_blocker(app)
     }
 
+    pub fn take_hold_changes(&mut self) -> Vec<(WorkloadIndex, bool)> {
+        self.held_steps.take_changes()
+    }
+
     /// Adds the next entry's commands to `commands`. Returns whether it stopped at a budget.
     pub fn take_commands(&mut self, credit: &Credit<'_>, commands: &mut Vec<Command>) -> bool {
         if self.get_size_bytes() == 0 {
@@ -95,7 +99,7 @@ impl AgentQueue {
         }
         let (now, shares) = (credit.now, &credit.isolation.shares);
         self.divide_arrivals(credit.state);
-        let released_bytes = self.held_steps.release_steps(credit, ENTRY_BUDGET_BYTES, commands);
+        self.held_steps.check_workloads(credit, ENTRY_BUDGET_BYTES, commands);
         let (mut step_bytes, mut snapshot_bytes) = (0, 0);
         while step_bytes < ENTRY_BUDGET_BYTES
             && let Some((tenant, (command, _), size)) = self.steps.pop(now, shares, |_, _| true)
@@ -122,8 +126,7 @@ impl AgentQueue {
             snapshot_bytes += size.size_bytes;
             commands.push(command);
         }
-        step_bytes.max(released_bytes) >= ENTRY_BUDGET_BYTES
-            || snapshot_bytes >= SNAPSHOT_BUDGET_BYTES
+        step_bytes >= ENTRY_BUDGET_BYTES || snapshot_bytes >= SNAPSHOT_BUDGET_BYTES
     }
 
     fn divide_arrivals(&mut self, state: &ShardState) {

@@ -35,7 +35,7 @@ pub(crate) fn measure_receiver_load(backlog: Backlog) -> ReceiverLoad {
     }
 }
 
-/// What a step needs credit for. A held step is checked many times, and decoded once.
+/// What a step needs credit for. It remains after a step without credit is discarded.
 pub(super) struct StepDemand {
     pub workload: WorkloadIndex,
     pub app: AppId,

@@ -1,7 +1,12 @@
-//! Holds the steps of each workload that lacks credit, in order, while other workloads continue.
+//! Holds each workload whose step lacks credit, while other workloads continue.
+//!
+//! The step is discarded, and the dispatcher takes the workload from its owner until the credit
+//! returns. Its results therefore occupy neither the leader's memory nor the owner's space for
+//! uncommitted results, which the workloads that restore the credit need. The next assignment makes
+//! an owner send the step again.
 
 use std::{
-    collections::{BTreeMap, VecDeque},
+    collections::{BTreeMap, BTreeSet, VecDeque},
     time::Duration,
 };
 
@@ -11,19 +16,22 @@ use tailfold_shard_state::Command;
 
 use super::credit::{Credit, StepAdmission, StepDemand};
 
-/// The interval at which every held workload is checked again.
+/// The interval at which held workloads are checked again.
 const CHECK_INTERVAL: Duration = Duration::from_millis(20);
+const MAX_WORKLOADS_PER_CHECK: usize = 16_384;
+/// The memory of one held workload, with its channels.
+const HELD_WORKLOAD_BYTES: usize = 256;
 
 #[derive(Default)]
 pub(super) struct HeldSteps {
-    /// Each command has one step. No queue is empty.
-    steps: BTreeMap<WorkloadIndex, VecDeque<(StepDemand, Command)>>,
-    /// The keys of `steps`, of which the first `unchecked_count` are due for a check.
-    order: VecDeque<WorkloadIndex>,
-    unchecked_count: usize,
+    /// The demand and the size of each held workload's first discarded step, in the order of their checks.
+    demands: VecDeque<(StepDemand, usize)>,
+    workloads: BTreeSet<WorkloadIndex>,
     next_check_at: MonotonicTime,
-    /// The size of each application's held steps, and the latest cause.
+    /// The number of each application's held workloads, and the latest cause.
     applications: BTreeMap<AppId, (usize, Blocker)>,
+    /// Each workload whose hold has started (true) or ended since [`Self::take_changes`].
+    changes: Vec<(WorkloadIndex, bool)>,
 }
 
 fn get_steps_mut(command: &mut Command) -> &mut StepBatch {
@@ -35,14 +43,18 @@ fn get_steps_mut(command: &mut Command) -> &mut StepBatch {
 
 impl HeldSteps {
     pub fn list_sizes(&self) -> impl Iterator<Item = (AppId, usize)> {
-        self.applications.iter().map(|(app, (size_bytes, _))| (*app, *size_bytes))
+        self.applications.iter().map(|(app, (count, _))| (*app, count * HELD_WORKLOAD_BYTES))
     }
 
     pub fn find_blocker(&self, app: AppId) -> Option<Blocker> {
         self.applications.get(&app).map(|(_, blocker)| blocker.clone())
     }
 
-    /// Adds the steps of `command` that have credit to `commands`, and holds the others.
+    pub fn take_changes(&mut self) -> Vec<(WorkloadIndex, bool)> {
+        std::mem::take(&mut self.changes)
+    }
+
+    /// Adds the steps of `command` that have credit to `commands`, and holds the workloads of the others.
     pub fn admit_steps(
         &mut self,
         credit: &Credit<'_>,
@@ -52,9 +64,11 @@ impl HeldSteps {
         let steps = std::mem::take(get_steps_mut(&mut command));
         let mut admitted = StepBatch(Vec::with_capacity(steps.get_size_bytes()));
         for step in steps.iter().map_while(Result::ok) {
+            if self.workloads.contains(&step.workload) {
+                continue;
+            }
             let demand = StepDemand::measure_step(credit.state, &step);
             let blocker = demand.as_ref().and_then(|demand| match credit.check_step(demand) {
-                _ if self.steps.contains_key(&demand.workload) => self.find_blocker(demand.app),
                 StepAdmission::Propose => None,
                 StepAdmission::Hold(blocker) => Some(blocker),
                 // The next check proposes the pause.
@@ -64,12 +78,11 @@ impl HeldSteps {
                 admitted.push(&step);
                 continue;
             };
-            let (mut held, queue) = (command.clone(), self.steps.entry(step.workload).or_default());
-            get_steps_mut(&mut held).push(&step);
             let application = self.applications.entry(demand.app).or_insert((0, Blocker::Backlog));
-            *application = (application.0 + held.estimate_size_bytes(), blocker);
-            self.order.extend(queue.is_empty().then_some(step.workload));
-            queue.push_back((demand, held));
+            *application = (application.0 + 1, blocker);
+            self.workloads.insert(step.workload);
+            self.changes.push((step.workload, true));
+            self.demands.push_back((demand, step.outputs.len() + step.effects.0.len()));
         }
         if !admitted.is_empty() {
             *get_steps_mut(&mut command) = admitted;
@@ -77,53 +90,48 @@ impl HeldSteps {
         }
     }
 
-    /// Adds the held steps that now have credit, and the pauses of loops, to `commands`. Returns
-    /// their size, and stops once that reaches `budget_bytes`.
-    pub fn release_steps(
+    /// Ends the holds of the workloads that now have credit, until the size of their steps reaches
+    /// `budget_bytes`. Adds the pauses of loops to `commands`.
+    pub fn check_workloads(
         &mut self,
         credit: &Credit<'_>,
         budget_bytes: usize,
         commands: &mut Vec<Command>,
-    ) -> usize {
-        if self.unchecked_count == 0 && credit.now >= self.next_check_at {
-            (self.unchecked_count, self.next_check_at) =
-                (self.order.len(), credit.now + CHECK_INTERVAL);
-            for app in self.applications.keys() {
-                let tenant = Tenant::new(WorkClass::Steps, Some(*app));
-                credit.isolation.shares.record_throttle(credit.now, tenant);
-            }
+    ) {
+        if credit.now < self.next_check_at {
+            return;
+        }
+        self.next_check_at = credit.now + CHECK_INTERVAL;
+        for app in self.applications.keys() {
+            let tenant = Tenant::new(WorkClass::Steps, Some(*app));
+            credit.isolation.shares.record_throttle(credit.now, tenant);
         }
         let mut released_bytes = 0;
-        while released_bytes < budget_bytes && self.unchecked_count > 0 {
-            let steps =
-                self.steps.get_mut(&self.order[0]).expect("`order` has the keys of `steps`");
-            let (demand @ &StepDemand { workload, app, revision, .. }, size_bytes) =
-                (&steps[0].0, steps[0].1.estimate_size_bytes());
-            let (held_bytes, cause) = self.applications.get_mut(&app).expect("it has held steps");
-            match credit.check_step(demand) {
-                StepAdmission::Propose => {
-                    (*held_bytes, released_bytes) =
-                        (*held_bytes - size_bytes, released_bytes + size_bytes);
-                    commands.extend(steps.pop_front().map(|(_, command)| command));
-                }
+        for _ in 0..self.demands.len().min(MAX_WORKLOADS_PER_CHECK) {
+            let Some((demand, size_bytes)) =
+                self.demands.pop_front_if(|_| released_bytes < budget_bytes)
+            else {
+                break;
+            };
+            let StepDemand { workload, app, revision, .. } = demand;
+            let (count, cause) = self.applications.get_mut(&app).expect("it has held workloads");
+            match credit.check_step(&demand) {
+                StepAdmission::Hold(blocker) => *cause = blocker,
+                // The hold ends once the pause has changed the revision.
                 StepAdmission::PauseLoop => {
-                    commands.push(Command::PauseLoop { workload, revision });
-                    steps.drain(..).for_each(|(_, held)| *held_bytes -= held.estimate_size_bytes());
+                    commands.push(Command::PauseLoop { workload, revision })
                 }
-                StepAdmission::Hold(blocker) => {
-                    (*cause, self.unchecked_count) = (blocker, self.unchecked_count - 1);
-                    self.order.rotate_left(1);
+                StepAdmission::Propose => {
+                    (*count, released_bytes) = (*count - 1, released_bytes + size_bytes);
+                    if *count == 0 {
+                        self.applications.remove(&app);
+                    }
+                    self.workloads.remove(&workload);
+                    self.changes.push((workload, false));
+                    continue;
                 }
             }
-            if *held_bytes == 0 {
-                self.applications.remove(&app);
-            }
-            if steps.is_empty() {
-                self.steps.remove(&workload);
-                self.order.pop_front();
-                self.unchecked_count -= 1;
-            }
+            self.demands.push_back((demand, size_bytes));
         }
-        released_bytes
     }
 }

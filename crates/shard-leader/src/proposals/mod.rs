@@ -22,7 +22,7 @@ use std::{
 use bytes::Bytes;
 use tailfold_flow_control::{Isolation, Tenant, WorkClass};
 use tailfold_protocol::{
-    AppId, ConnectionId, Digest, Error, MonotonicTime, Timestamp,
+    AppId, ConnectionId, Digest, Error, MonotonicTime, Timestamp, WorkloadIndex,
     codec::{encode_into, encode_into_in, write_version_marker},
     kafka::KafkaCommand,
     version::FormatVersion,
@@ -199,6 +199,11 @@ impl Proposals {
     /// Returns why steps of `app` are held.
     pub fn find_blocker(&self, app: AppId) -> Option<Blocker> {
         self.agent_queue.find_blocker(app)
+    }
+
+    /// Returns each workload whose hold has started (true) or ended since the last call.
+    pub(super) fn take_hold_changes(&mut self) -> Vec<(WorkloadIndex, bool)> {
+        self.agent_queue.take_hold_changes()
     }
 
     pub(super) fn pop_waiter(&mut self) -> Waiter {

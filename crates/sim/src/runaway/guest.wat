@@ -23,6 +23,14 @@
     (local.set $count (i64.load (i32.const 8)))
     (if (i32.or (i32.eqz (local.get $operation)) (i64.eqz (local.get $count))) (then return))
     (call $emit (i32.const 0) (i32.const 0))
+    ;; 4: sends `$count` inputs of operation 0 to the 64 keys.
+    (if (i32.eq (local.get $operation) (i32.const 4))
+      (then
+        (i64.store (i32.const 0) (i64.const 0))
+        (loop $messages
+          (call $forward (i64.const 1))
+          (br_if $messages (i64.ne (local.tee $count (i64.sub (local.get $count) (i64.const 1))) (i64.const 0))))
+        (return)))
     (block $set_timers (block $send_bytes (block $branch
       (br_table $branch $branch $send_bytes $set_timers (local.get $operation)))
       ;; 1: sends two copies with a lower count.

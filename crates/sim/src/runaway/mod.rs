@@ -1,6 +1,9 @@
 //! Runs in which one application's load grows without bound on log nodes with a small memory budget.
 //! The seed selects the load, and whether a log node or an agent restarts meanwhile.
 
+#[cfg(test)]
+mod held_senders;
+
 use std::time::Duration;
 
 use rand::RngExt;
@@ -81,8 +84,21 @@ struct Scenario {
 }
 
 pub fn run_runaway_scenario(seed: u64) -> Result<Simulation, Violation> {
-    let (load, mut scheduler) = (LOADS[seed as usize % LOADS.len()], Scheduler::new(seed));
-    let profile = Profile {
+    let mut scenario = start_scenario(seed, LOADS[seed as usize % LOADS.len()], |_| ())?;
+    scenario.run_load()?;
+    scenario.end_load()?;
+    scenario.simulation.require_progress()?;
+    scenario.simulation.require_convergence()?;
+    Ok(scenario.simulation)
+}
+
+fn start_scenario(
+    seed: u64,
+    load: Load,
+    adapt_profile: impl FnOnce(&mut Profile),
+) -> Result<Scenario, Violation> {
+    let mut scheduler = Scheduler::new(seed);
+    let mut profile = Profile {
         active_version: match load {
             Load::PendingTimers => FormatVersion::V2,
             _ => FormatVersion::LATEST,
@@ -95,16 +111,13 @@ pub fn run_runaway_scenario(seed: u64) -> Result<Simulation, Violation> {
         variant: Variant::Runaway,
         ..Profile::generate(&mut scheduler)
     };
+    adapt_profile(&mut profile);
     tracing::info!(?load, ?profile);
     let mut scenario = Scenario { simulation: Simulation::start(profile, scheduler)?, load };
     scenario.deploy_guest("runaway", true)?;
     scenario.deploy_guest("bystander", false)?;
     scenario.measure_bystander_latency("first")?;
-    scenario.run_load()?;
-    scenario.end_load()?;
-    scenario.simulation.require_progress()?;
-    scenario.simulation.require_convergence()?;
-    Ok(scenario.simulation)
+    Ok(scenario)
 }
 
 impl Scenario {
