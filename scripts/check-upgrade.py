@@ -1,10 +1,10 @@
 #!/usr/bin/env python3
-"""Upgrades a cluster of release 0.1 through 0.2 to a new executable, as an operator does.
+"""Upgrades a cluster of release 0.1 through 0.2, and optionally 0.3, to a new executable.
 
 Release 0.1 creates a cluster with an archive, and records answers, an export and a cursor. Each
-upgrade replaces one node at a time, under a load that checks every output. The second has a
-rollback and a replaced disk on the way. The new executable must refuse to skip release 0.2, and
-must refuse its nodes after the activation. Both must then give the recorded answers.
+upgrade replaces one node at a time, under a load that checks every output. The last has a rollback
+and a replaced disk on the way. The new executable must refuse to skip release 0.2, and must refuse
+the previous release's nodes after the activation. Both must then give the recorded answers.
 """
 
 import argparse
@@ -29,6 +29,7 @@ LOG_NODES = ["log-0", "log-1", "log-2"]
 NODES = [*LOG_NODES, "agent-0", "agent-1", "agent-2", "gateway-0"]
 PAYMENT_COUNT = 300
 TIMEOUT_S = 90
+NEW_VERSION = 4
 RECORDED_COMMANDS = [
     f"read {APP} {KEY} --limit {PAYMENT_COUNT}",
     f"read {APP} {KEY} --limit {PAYMENT_COUNT} --inputs",
@@ -202,7 +203,13 @@ def upgrade_to_release_0_2(cluster: Cluster, old: Path, new: Path) -> None:
     cluster.wait_for_version_field("active", 2)
 
 
-def upgrade_to_new_release(cluster: Cluster, old: Path, new: Path) -> None:
+def upgrade_to_release_0_3(cluster: Cluster, binary: Path) -> None:
+    for node in NODES:
+        cluster.replace_binary(node, binary)
+    cluster.wait_for_version_field("active", 3)
+
+
+def upgrade_to_new_release(cluster: Cluster, old: Path, new: Path, old_version: int) -> None:
     cluster.wait_for_version_field("pending_nodes", LOG_NODES)
     for node in ["gateway-0", "agent-0", *LOG_NODES]:
         cluster.replace_binary(node, new)
@@ -221,17 +228,18 @@ def upgrade_to_new_release(cluster: Cluster, old: Path, new: Path) -> None:
     cluster.wait_for_version_field("pending_nodes", ["agent-2", "gateway-0"])
     cluster.replace_binary("agent-2", new)
     cluster.wait_for_version_field("pending_nodes", ["gateway-0"])
-    check_fields("status", cluster.fetch_status(), {"format_version": {"active": 2}})
+    check_fields("status", cluster.fetch_status(), {"format_version": {"active": old_version}})
     cluster.replace_binary("gateway-0", new)
-    cluster.wait_for_version_field("active", 3)
+    cluster.wait_for_version_field("active", NEW_VERSION)
     admin_log = json.dumps(cluster.run_command(old, "admin-log"))
-    check_fields("activations in the log", admin_log.count("activated format version 3"), 1)
+    activation_count = admin_log.count(f"activated format version {NEW_VERSION}")
+    check_fields("activations in the log", activation_count, 1)
 
 
 def check_old_nodes_are_refused(cluster: Cluster, old: Path, new: Path) -> None:
     for node in ["log-2", "agent-0", "gateway-0"]:
         cluster.start_node(node, old)
-    cluster.wait_for_log_line("log-2", "format version 3")
+    cluster.wait_for_log_line("log-2", f"format version {NEW_VERSION}")
     cluster.stop_node("log-2")
     cluster.delete_marks("log-2")
     shutil.rmtree(cluster.nodes_directory / "log-2/data")
@@ -243,7 +251,9 @@ def check_old_nodes_are_refused(cluster: Cluster, old: Path, new: Path) -> None:
     cluster.wait_until_healthy()
 
 
-def check_upgrade(cluster: Cluster, oldest: Path, old: Path, new: Path) -> None:
+def check_upgrade(cluster: Cluster, releases: list[Path], new: Path) -> None:
+    """`releases[i]` is release 0.(i + 1), whose format version is i + 1."""
+    oldest, old = releases[0], releases[-1]
     print("recording the answers of release 0.1", flush=True)
     cluster.run_load(oldest, "ledger")
     cluster.append_payments(oldest)
@@ -254,12 +264,17 @@ def check_upgrade(cluster: Cluster, oldest: Path, old: Path, new: Path) -> None:
     cluster.run_command(oldest, f"{subscribe} before.cursor")
 
     print("upgrading to release 0.2", flush=True)
-    with cluster.keep_load(old, "digest"):
-        upgrade_to_release_0_2(cluster, old, new)
+    with cluster.keep_load(releases[1], "digest"):
+        upgrade_to_release_0_2(cluster, releases[1], new)
+    if releases[2:]:
+        print("upgrading to release 0.3", flush=True)
+        cluster.clients = releases[1:]
+        upgrade_to_release_0_3(cluster, old)
+        cluster.run_load(old, "digest")
     print("upgrading to the new release", flush=True)
     cluster.clients = [old, new]
     with cluster.keep_load(old, "fraud"):
-        upgrade_to_new_release(cluster, old, new)
+        upgrade_to_new_release(cluster, old, new, old_version=len(releases))
 
     for binary in [old, new]:
         print(f"using {binary} as a client", flush=True)
@@ -296,15 +311,15 @@ def check_upgrade(cluster: Cluster, oldest: Path, old: Path, new: Path) -> None:
 
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("binaries", type=Path, nargs=3, help="of 0.1, 0.2 and the new release")
+    parser.add_argument("binaries", type=Path, nargs="+", help="of 0.1, 0.2, [0.3], the new one")
     parser.add_argument("--base-port", type=int, default=random.randrange(20_000, 30_000))
     arguments = parser.parse_args()
     with tempfile.TemporaryDirectory(prefix="tailfold-upgrade-") as directory:
-        oldest, old, new = (binary.resolve() for binary in arguments.binaries)
-        cluster = Cluster(Path(directory), clients=[oldest, old])
+        *releases, new = (binary.resolve() for binary in arguments.binaries)
+        cluster = Cluster(Path(directory), clients=releases[:2])
         try:
-            cluster.create_nodes(oldest, arguments.base_port)
-            check_upgrade(cluster, oldest, old, new)
+            cluster.create_nodes(releases[0], arguments.base_port)
+            check_upgrade(cluster, releases, new)
         except SystemExit:
             for node in filter(cluster.processes.__contains__, NODES):
                 print(node, *cluster.read_log(node).splitlines()[-6:], sep="\n  ", file=sys.stderr)

@@ -81,8 +81,9 @@ test("names the first input for an earlier time, and accepts the times that it s
   assert.equal(await page.locator("#state").count(), 0);
   await showState("007", `${await page.locator("#state-card time").innerText()} `);
   await waitForText(/State after [12] of 2 inputs/);
-  await showState("007", "2999-01-01 10:31");
-  await waitForText("2999-01-01 10:31:00.000000 +01:00 is in the future", "#error");
+  const futureTime = `${new Date().getFullYear() + 100}-01-01 10:31`;
+  await showState("007", futureTime);
+  await waitForText(`${futureTime}:00.000000 +01:00 is in the future`, "#error");
   assert.equal(await page.locator("#state").isVisible(), false);
   await showState("007", "02:30 yesterday");
   await waitForText('invalid time "02:30 yesterday"', "#error");

@@ -104,3 +104,8 @@ pub async fn is_trimmed(client: &Client, app: AppId, key: &str, from: InputOffse
     let result = client.read_workload(app, key, WorkloadQuery::Inputs { from, limit: 1 }).await;
     matches!(result, Err(Error::Trimmed { .. }))
 }
+
+/// Returns a year that is in the future whenever the test runs.
+pub fn get_future_year() -> i16 {
+    jiff::Timestamp::now().to_zoned(jiff::tz::TimeZone::UTC).year() + 100
+}

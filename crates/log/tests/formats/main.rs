@@ -1,12 +1,14 @@
 //! Checks that the encodings of released format versions never change.
 //!
-//! Release 0.1.0 wrote `samples_v1.txt`, and 0.2.0 wrote `samples_v2.txt`. Each line is a type, an
+//! Release 0.N.0 wrote `samples_vN.txt`. Each line is a type, an
 //! encoding in hexadecimal and the value in JSON, or `null` if JSON cannot hold it. Together they
 //! cover every variant and field. Edit them only to follow a renamed field or variant in the JSON.
 
 mod fuzz;
+mod samples;
 mod v1;
 mod v2;
+mod v3;
 
 use serde::Serialize;
 use serde_json::Value;

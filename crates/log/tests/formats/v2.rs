@@ -1,77 +1,28 @@
 //! Version 2, which also must receive nothing that it lacks.
 
 use serde::{Deserialize, Serialize};
-use serde_json::Value;
-use tailfold_consensus::{HardState, Mark};
-use tailfold_metadata::ReplicatedState;
 use tailfold_protocol::{
     Error, GroupId, RequestId, Role,
-    agent::FeedItem,
     cluster::ClusterMap,
     codec,
-    deployment::Deployment,
-    effect::{Effect, InputCause},
     message::{Message, Request, UnsupportedMessage},
     metadata::{Change, MetadataRequest},
-    records::{AppendRecord, InputRecord, KeyQuery, KeyedOutput, OutputRecord},
-    relay::GuestMessage,
-    step::{SnapshotRecord, Step, StepOutput},
+    step::Step,
     version::{
         FormatVersion::{V2, V3, V4},
         since_v3,
     },
 };
-use tailfold_shard_state::{Command, LoggedStep, ShardState, Workload};
 
-use crate::{Sample, encode_in, parse_samples, retain_fields};
+use crate::{Sample, encode_in, parse_samples, samples::check_samples};
 
 fn list_samples() -> impl Iterator<Item = Sample> {
     parse_samples(include_str!("samples_v2.txt"))
 }
 
-/// Returns the encoding and the JSON of the value that `bytes` encode.
-fn recode_sample<'a, T: Serialize + Deserialize<'a>>(
-    bytes: &'a [u8],
-) -> Result<(Vec<u8>, Value), codec::DecodeError> {
-    let value: T = codec::decode_value_in(V2, bytes)?;
-    assert!(codec::encode_stored_in(V2, &value).is_ok(), "version 2 no longer holds {bytes:02x?}");
-    Ok((encode_in(V2, &value), serde_json::to_value(&value).unwrap_or_default()))
-}
-
 #[test]
 fn samples_of_release_0_2_keep_their_values_and_their_bytes() {
-    for (name, bytes, expected) in list_samples() {
-        let result = match name {
-            "Error" => recode_sample::<Error>(&bytes),
-            "Deployment" => recode_sample::<Deployment>(&bytes),
-            "Message" => recode_sample::<Message>(&bytes),
-            "FeedItem" => recode_sample::<FeedItem<'_>>(&bytes),
-            "Step" => recode_sample::<Step<'_>>(&bytes),
-            "StepOutput" => recode_sample::<StepOutput<'_>>(&bytes),
-            "SnapshotRecord" => recode_sample::<SnapshotRecord>(&bytes),
-            "AppendRecord" => recode_sample::<AppendRecord<'_>>(&bytes),
-            "KeyQuery" => recode_sample::<KeyQuery<'_>>(&bytes),
-            "InputRecord" => recode_sample::<InputRecord<'_>>(&bytes),
-            "OutputRecord" => recode_sample::<OutputRecord<'_>>(&bytes),
-            "KeyedOutput" => recode_sample::<KeyedOutput<'_>>(&bytes),
-            "GuestMessage" => recode_sample::<GuestMessage<'_>>(&bytes),
-            "Effect" => recode_sample::<Effect<'_>>(&bytes),
-            "InputCause" => recode_sample::<InputCause<'_>>(&bytes),
-            "Command" => recode_sample::<Command>(&bytes),
-            "LoggedStep" => recode_sample::<LoggedStep<'_>>(&bytes),
-            "ShardState" => recode_sample::<ShardState>(&bytes),
-            "Workload" => recode_sample::<Workload>(&bytes),
-            "MetadataState" => recode_sample::<ReplicatedState>(&bytes),
-            "HardState" => recode_sample::<HardState>(&bytes),
-            "Mark" => recode_sample::<Mark>(&bytes),
-            _ => panic!("unknown type {name}"),
-        };
-        let (encoding, mut actual) =
-            result.unwrap_or_else(|error| panic!("{name} {expected}: {error}"));
-        retain_fields(&mut actual, &expected);
-        assert_eq!(actual, expected, "{name}");
-        assert_eq!(encoding, bytes, "{name} {expected}");
-    }
+    check_samples(V2, list_samples());
 }
 
 /// A step holds these encodings as opaque bytes, which no connection or entry transcodes.

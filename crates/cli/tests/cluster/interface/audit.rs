@@ -27,11 +27,9 @@ async fn answers_for_past_states_and_explains_them() {
     let refusal = fixture.get(&format!("{WORKLOAD}/explain?offset=3")).await;
     refusal.assert_error(416, "out_of_range", "input 3 has not been processed");
     get_state("offset=4").await.assert_error(416, "out_of_range", "0 to 3");
-    get_state("time=2999-01-01T00:00:00+01:00").await.assert_error(
-        416,
-        "out_of_range",
-        "valid range",
-    );
+    get_state(&format!("time={}-01-01T00:00:00+01:00", crate::support::get_future_year()))
+        .await
+        .assert_error(416, "out_of_range", "valid range");
     get_state("time=2001-01-01T00:00:00Z").await.assert_error(410, "before_horizon", "valid range");
     get_state("time=2027-01-07%2010:31").await.assert_error(400, "invalid_request", "no time zone");
     get_state(&format!("offset=1&time={time}")).await.assert_error(

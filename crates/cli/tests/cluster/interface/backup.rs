@@ -155,7 +155,7 @@ async fn an_earlier_restore_refuses_lost_cursors_and_is_isolated_from_its_source
     let source_objects = read_objects(archive.path());
     for (time, message) in [
         ("2001-01-01T00:00:00Z", "covers every time from"),
-        ("2201-01-01T00:00:00Z", "nearest earlier time"),
+        (&format!("{}-01-01T00:00:00Z", crate::support::get_future_year()), "nearest earlier time"),
     ] {
         let reply =
             run_init(&fixture, archive.path(), &format!("refused --restore-time {time}")).await;

@@ -98,11 +98,11 @@ async fn states_equal_those_of_single_requests() {
     let progress =
         json!({"scanned_count": 3, "workload_count": 3, "time": times[0], "key_prefix": ""});
     assert_eq!(lines.last(), Some(&json!({"progress": progress})));
-    fixture.get("/v1/apps/echo/states?time=2999-01-01T00:00Z").await.assert_error(
-        416,
-        "out_of_range",
-        "future",
-    );
+    let future_year = crate::support::get_future_year();
+    fixture
+        .get(&format!("/v1/apps/echo/states?time={future_year}-01-01T00:00Z"))
+        .await
+        .assert_error(416, "out_of_range", "future");
     fixture.get("/v1/apps/echo/states?time=1999-01-01T00:00Z").await.assert_error(
         410,
         "before_horizon",
