@@ -37,6 +37,7 @@ struct DeferredRead {
     sealed: Vec<Arc<SealedMemtable>>,
     /// The start of the active memtable's part of the result. It saves a read by offset one
     /// round trip. For the outputs of inputs it is the result if all earlier ones were trimmed.
+    /// For one input it is the result if only the timers before that input have sealed outputs.
     suffix: Option<ReadResult>,
     guard: Option<Weak<()>>,
 }
@@ -132,6 +133,8 @@ impl GroupStore {
             {
                 Query::OutputsOfInputs { workload, from, limit: limit.min(1) }
             }
+            // An input's own outputs commit in one step, so no seal divides them.
+            Query::OutputsOfInput { .. } => query,
             _ => return None,
         };
         let active = RecordSources {
