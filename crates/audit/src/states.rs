@@ -189,7 +189,7 @@ impl ScanParameters {
             }
         }
         auditor
-            .replay_state(&source, StatePoint::Offset(offset), &self.query_argument)
+            .replay_state(&source, StatePoint::Time(self.time), &self.query_argument)
             .await
             .map(Some)
     }

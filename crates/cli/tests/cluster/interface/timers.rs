@@ -1,6 +1,10 @@
 //! Timers that are due while the inputs behind them wait, through the command line and HTTP.
 
 use serde_json::{Value, json};
+use tailfold_audit::{Auditor, ScannedState, StateSelection};
+use tailfold_client::Client;
+use tailfold_protocol::text::parse_time;
+use tailfold_runtime::{Runtime, RuntimeConfig};
 
 use super::fixture::{Fixture, Reply};
 use crate::support::wait_until;
@@ -62,6 +66,30 @@ async fn fetch_state_after(fixture: &Fixture, receipt: &Value) -> Value {
 async fn verify_history(fixture: &Fixture) {
     for command in ["verify shop", "export shop a a.export", "verify --file a.export"] {
         fixture.run_checked(command).await;
+    }
+}
+
+#[tokio::test]
+async fn a_scan_fires_due_timers_in_a_workload_that_is_upgraded_meanwhile() {
+    let (fixture, receipts) = start_backlog("", "ac").await;
+    read_outputs(&fixture).await;
+    let expected = fetch_state_after(&fixture, &receipts[0]).await;
+    assert_eq!(expected["fired_timer_count"], 1);
+    let time = parse_time(expected["time"].as_str().unwrap(), None).unwrap();
+    let client = Client::connect(fixture.cluster.get_client_config()).await.unwrap();
+    let app = client.find_application("shop").await.unwrap();
+    let auditor = Auditor::new(Runtime::new(RuntimeConfig::default()).unwrap());
+    let selection = StateSelection { app, key_prefix: "", time, query_argument: b"" };
+    let mut scan = auditor.scan_states(&client, selection).await.unwrap();
+
+    fixture.send("PUT /v1/apps/shop", build_module(false)).await.parse_json();
+    call_workload(&fixture, 'x', "wait=30s").await;
+    let Some(ScannedState::Found(state)) = scan.read_state().await.unwrap() else {
+        panic!("the workload has a state at time={time}");
+    };
+    let actual = serde_json::to_value(&state).unwrap();
+    for field in ["fired_timer_count", "state", "digest"] {
+        assert_eq!(actual[field], expected[field], "{field}");
     }
 }
 
