@@ -5,7 +5,7 @@ use std::time::Duration;
 use jiff::{
     SignedDuration, Span, SpanRelativeTo,
     civil::{Date, DateTime},
-    fmt::temporal::Pieces,
+    fmt::temporal::{DateTimeParser, Pieces},
     tz::{AmbiguousOffset, Offset, TimeZone},
 };
 
@@ -139,15 +139,23 @@ fn normalize_time(text: &str) -> (String, Option<&str>) {
     let suffix = words.pop_if(|_| has_suffix);
     let time = words.join(" ");
     let Some(suffix) = suffix else { return (time, None) };
-    let offset =
-        suffix.trim_start_matches("UTC").trim_start_matches("GMT").replace('\u{2212}', "-");
+    match normalize_offset(suffix) {
+        Some(offset) => (time + &offset, None),
+        None => (time, Some(suffix)),
+    }
+}
+
+/// Converts an offset such as `+02`, `UTC` or `GMT-5` to its form in ISO 8601.
+fn normalize_offset(text: &str) -> Option<String> {
+    let text = text.to_ascii_uppercase().replace('\u{2212}', "-");
+    let offset = text.strip_prefix("UTC").or(text.strip_prefix("GMT")).unwrap_or(&text);
     match offset.split_at_checked(1) {
-        _ if matches!(&*offset, "" | "Z") => (time + "Z", None),
+        _ if matches!(&*text, "UTC" | "GMT" | "Z") => Some("Z".into()),
         Some((sign @ ("+" | "-"), digits)) => {
             let padding = if digits.find(':').unwrap_or(digits.len()) == 1 { "0" } else { "" };
-            (format!("{time}{sign}{padding}{digits}"), None)
+            Some(format!("{sign}{padding}{digits}"))
         }
-        _ => (time, Some(suffix)),
+        _ => None,
     }
 }
 
@@ -159,8 +167,10 @@ fn find_abbreviated_offset(zone: &TimeZone, local_time: DateTime, name: &str) ->
     infos.find(|info| info.abbreviation().eq_ignore_ascii_case(name)).map(|info| info.offset())
 }
 
+/// Accepts no POSIX rule, in which `UTC+2` is two hours behind UTC.
 fn parse_timezone(name: &str) -> Result<TimeZone, Error> {
-    jiff::fmt::temporal::DateTimeParser::new().parse_time_zone(name.trim()).map_err(|_| {
+    let parse_offset = |name| DateTimeParser::new().parse_time_zone(normalize_offset(name)?).ok();
+    TimeZone::get(name.trim()).ok().or_else(|| parse_offset(name.trim())).ok_or_else(|| {
         Error::InvalidRequest(format!(
             "unknown timezone {name:?}: expected UTC, a name such as Europe/Berlin, or an offset \
              such as +01:00"
@@ -216,6 +226,34 @@ mod tests {
                 parse_time(text, timezone).unwrap().to_string(),
                 "2027-01-07T09:31:00.000000Z"
             );
+        }
+    }
+
+    #[test]
+    fn a_timezone_has_the_sign_of_the_same_suffix_in_a_time() {
+        for (timezone, local_time) in [
+            ("UTC+2", "11:31"),
+            ("GMT+1", "10:31"),
+            ("utc-05:00", "04:31"),
+            ("GMT\u{2212}5", "04:31"),
+            ("UTC+5:30", "15:01"),
+            ("UTC+0530", "15:01"),
+            ("GMT+0", "09:31"),
+            ("GMT", "09:31"),
+        ] {
+            let text = format!("2027-01-07 {local_time}");
+            let suffixed = format!("{text} {timezone}");
+            for time in [parse_time(&text, Some(timezone)), parse_time(&suffixed, None)] {
+                assert_eq!(time.unwrap().to_string(), "2027-01-07T09:31:00.000000Z", "{timezone}");
+            }
+        }
+    }
+
+    #[test]
+    fn rejects_posix_timezones() {
+        for timezone in ["UTC2", "CET+1", "MSK+3", "UTC 2", "UTC+2DST,M3.5.0,M10.5.0", ""] {
+            let message = parse_time("2027-01-07 10:31", Some(timezone)).unwrap_err().to_string();
+            assert!(message.contains("unknown timezone"), "{message}");
         }
     }
 
