@@ -60,6 +60,7 @@ compile_c constructor-command "$constructor"
 compile_c constructor-stripped -Wl,--strip-all "$constructor"
 compile_c constructor-reactor -DREACTOR "$constructor"
 compile_c constructor-exported -Wl,--export=__wasm_call_ctors "$constructor"
+compile_c constructor-absent -Wl,--strip-all crates/runtime/tests/fixtures/constructor-absent.c
 
 for module in "$output_directory"/*.wasm; do
     committed="examples/modules/$(basename "$module")"

@@ -14,6 +14,8 @@ use crate::{ValidationError, format::Entry, validate::GuestModule};
 const CONSTRUCTORS_NAME: &str = "__wasm_call_ctors";
 /// In the order in which they run.
 const INITIALIZER_EXPORTS: [&str; 3] = [CONSTRUCTORS_NAME, "_initialize", "_start"];
+/// The opcode and a function index of five bytes.
+const PADDED_CALL_BYTES: usize = 6;
 
 /// The function indices that a command wrapper calls.
 struct Wrapper {
@@ -59,20 +61,50 @@ fn find_function_name(binary: &[u8], index: u32) -> Option<&str> {
     })
 }
 
+/// Returns whether the function has a call whose index is padded for a relocation.
+fn has_padded_call(guest: &GuestModule<'_>, index: u32) -> bool {
+    let reader = find_body(guest, index).and_then(|body| body.get_operators_reader().ok());
+    let Some(mut reader) = reader else { return false };
+    while let Ok((operator, start)) = reader.read_with_offset() {
+        if matches!(operator, Operator::Call { .. })
+            && reader.original_position() - start == PADDED_CALL_BYTES
+        {
+            return true;
+        }
+    }
+    false
+}
+
 /// Returns the wrappers of a command by function index, and none for any other module.
 ///
-/// wasm-ld puts the constructors first and the wrappers last, and wraps every exported function.
-fn find_wrappers(binary: &[u8], guest: &GuestModule<'_>) -> Option<BTreeMap<u32, Wrapper>> {
+/// wasm-ld puts the constructors first and the wrappers last, and wraps every exported function. A
+/// guest's own code can have that form too, so the module must also show who wrote the exports: by
+/// their names, or because a compiler pads its calls and the linker does not. A tool that encodes
+/// the module again removes all padding.
+fn find_wrappers(
+    binary: &[u8],
+    guest: &GuestModule<'_>,
+) -> Result<BTreeMap<u32, Wrapper>, ValidationError> {
     let wrappers: BTreeMap<_, _> = (guest.exported_functions.iter())
         .map(|&(_, index)| Some((index, parse_wrapper(guest, index)?)))
-        .collect::<Option<_>>()?;
+        .collect::<Option<_>>()
+        .unwrap_or_default();
     let first_function = guest.imports.len() as u32;
     let first_wrapper = (guest.arities.len() - wrappers.len()) as u32;
-    let is_command = wrappers
-        .iter()
-        .all(|(&index, wrapper)| index >= first_wrapper && wrapper.constructors == first_function)
-        && find_function_name(binary, first_function).is_none_or(|name| name == CONSTRUCTORS_NAME);
-    is_command.then_some(wrappers)
+    let has_command_form = wrappers.iter().all(|(&index, wrapper)| {
+        index >= first_wrapper
+            && wrapper.constructors == first_function
+            && !has_padded_call(guest, index)
+    });
+    if wrappers.is_empty() || !has_command_form {
+        return Ok(BTreeMap::new());
+    }
+    let is_command = match find_function_name(binary, first_function) {
+        Some(name) => name == CONSTRUCTORS_NAME,
+        None if (first_function..first_wrapper).any(|index| has_padded_call(guest, index)) => true,
+        None => return Err(ValidationError::AmbiguousConstructors(first_function)),
+    };
+    Ok(if is_command { wrappers } else { BTreeMap::new() })
 }
 
 /// Returns the functions to call once, in order, without those that another of them calls.
@@ -137,7 +169,7 @@ pub fn move_constructors_to_start(
     binary: &[u8],
     guest: &GuestModule<'_>,
 ) -> Result<Option<Vec<u8>>, ValidationError> {
-    let wrappers = find_wrappers(binary, guest).unwrap_or_default();
+    let wrappers = find_wrappers(binary, guest)?;
     let initializers = list_initializers(guest, &wrappers)?;
     if wrappers.is_empty() && initializers == guest.find_entry(Entry::Start).as_slice() {
         return Ok(None);

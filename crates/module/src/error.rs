@@ -29,6 +29,12 @@ pub enum ValidationError {
          `tailfold status` names"
     )]
     EffectsUnavailable,
+    #[error(
+        "every export starts with a call of function {0}, and the module has no function names to \
+         show whether those are its constructors; link with `--export=__wasm_call_ctors`, or keep \
+         the names"
+    )]
+    AmbiguousConstructors(u32),
     #[error("`{name}` must be {expected}")]
     WrongType { name: String, expected: &'static str },
     #[error("invalid limit: {name}={value}, and the valid range is {minimum} to {maximum}")]

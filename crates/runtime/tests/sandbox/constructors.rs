@@ -51,3 +51,27 @@ fn keeps_a_function_that_only_resembles_a_command_wrapper() {
         assert_eq!(apply_data(&mut workload, b"").unwrap(), [[expected]]);
     }
 }
+
+#[test]
+fn keeps_every_call_of_a_stripped_guest_without_constructors() {
+    let mut workload = create_workload(include_bytes!("../fixtures/constructor-absent.wasm"));
+    for expected in [1, 2] {
+        assert_eq!(apply_data(&mut workload, b"").unwrap(), [[expected]]);
+    }
+}
+
+#[test]
+fn refuses_a_module_that_does_not_show_whether_it_has_command_wrappers() {
+    // Like a stripped module after `wasm-opt`, it has neither names nor padded calls.
+    let source = r#"(module
+        (import "tailfold" "emit" (func (param i32 i32)))
+        (memory (export "memory") 1)
+        (func (i32.store (i32.const 0) (i32.const 1)))
+        (func (param i32 i64 i64) (call 0 (i32.const 0) (i32.const 1)))
+        (func (export "apply") (param i32 i64 i64)
+            (call 1) (call 2 (local.get 0) (local.get 1) (local.get 2))))"#;
+    let Err(error) = RUNTIME.prepare_module(source.as_bytes(), &GuestLimits::SMALL) else {
+        panic!("the module was accepted");
+    };
+    assert!(error.to_string().contains("--export=__wasm_call_ctors"), "{error}");
+}
