@@ -4,6 +4,7 @@
 //! channels connect the three, so memory does not depend on the number of records.
 
 pub(super) mod fields;
+mod interrupt;
 mod prefix;
 mod source;
 mod wait;
@@ -17,6 +18,7 @@ use tokio::sync::mpsc;
 
 pub use self::wait::join_wait_value;
 use self::{
+    interrupt::Interrupt,
     prefix::SkippedRecords,
     source::{Batch, RecordSource},
     wait::OutputWaiter,
@@ -106,6 +108,7 @@ pub async fn run_command(arguments: Arguments) -> anyhow::Result<()> {
     let mut wait_result = Ok(());
     let source = RecordSource::open(arguments, &client, app)?;
     let progress = create_byte_bar("Appending", source.get_size_bytes());
+    let interrupt = Interrupt::install_handler()?;
     let (batch_sender, batches) = mpsc::channel(1);
     let reader_client = client.clone();
     let reader =
@@ -118,7 +121,11 @@ pub async fn run_command(arguments: Arguments) -> anyhow::Result<()> {
         {
             let results = PendingBatch::wait_for_results(records).await;
             if let (Some(waiter), Ok(())) = (&mut waiter, &wait_result) {
-                wait_result = waiter.print_outputs(&keys, &results).await;
+                wait_result = tokio::select! {
+                    biased;
+                    () = interrupt.wait_until_raised() => Ok(()),
+                    result = waiter.print_outputs(&keys, &results) => result,
+                };
             }
             summary.add_results(results, &line_numbers);
             summary.add_skipped_records(skipped, line_numbers.last().copied());
@@ -129,8 +136,9 @@ pub async fn run_command(arguments: Arguments) -> anyhow::Result<()> {
         }
         summary
     };
-    let (is_interrupted, summary) =
-        tokio::join!(submit_batches(&client, batches, pending_sender), collect_results);
+    let ((), summary) =
+        tokio::join!(submit_batches(&client, batches, pending_sender, &interrupt), collect_results);
+    let is_interrupted = interrupt.is_raised();
     drop(progress);
     // After a failure or an interruption, the reader may be blocked on stdin.
     let is_stopped = is_interrupted || summary.first_failure.is_some() || wait_result.is_err();
@@ -152,23 +160,24 @@ pub async fn run_command(arguments: Arguments) -> anyhow::Result<()> {
     read_result
 }
 
-/// Submits batches until the input ends, the collector closes `pending`, or SIGINT arrives. Returns
-/// whether it was SIGINT.
+/// Submits batches until the input ends, the collector closes `pending`, or SIGINT arrives.
 async fn submit_batches(
     client: &Client,
     mut batches: mpsc::Receiver<Batch>,
     pending: mpsc::Sender<Batch<PendingBatch>>,
-) -> bool {
+    interrupt: &Interrupt,
+) {
     let mut producer = client.create_producer();
-    let mut interrupt = std::pin::pin!(tokio::signal::ctrl_c());
     // The slot is reserved first, so the collector receives the results of every submitted batch.
     while let Ok(slot) = pending.reserve().await {
         let batch = tokio::select! {
             biased;
-            Ok(()) = &mut interrupt => return true,
+            () = interrupt.wait_until_raised() => None,
             () = pending.closed() => None,
             batch = batches.recv() => batch,
         };
+        // Ctrl-C also ends the writer of a pipe, possibly inside a record.
+        let batch = batch.filter(|_| !interrupt.is_raised());
         let Some(Batch { records, line_numbers, keys, skipped, end_position_bytes }) = batch else {
             break;
         };
@@ -180,7 +189,6 @@ async fn submit_batches(
             end_position_bytes,
         });
     }
-    false
 }
 
 impl Summary {
