@@ -47,7 +47,11 @@ impl HttpError {
     /// Returns whether the failure proves that the append had no effect.
     pub fn is_definitely_not_saved(&self) -> bool {
         match self {
-            Self::Refused { detail, .. } => detail.outcome.as_deref() == Some("not_saved"),
+            Self::Refused { detail, .. } => match detail.outcome.as_deref() {
+                // With another code, only a different request can have saved the record.
+                Some("unknown") => detail.code != "outcome_unknown",
+                outcome => outcome == Some("not_saved"),
+            },
             Self::Transport(error) => error.is_connect(),
             Self::Connection(_) | Self::Malformed(_) => false,
         }

@@ -46,7 +46,9 @@ fn get_hint(error: &Error, is_connected: bool) -> Option<&'static str> {
         }
         Error::UnknownApplication(_) => "`tailfold status` lists the applications",
         Error::ArchiveUnavailable(_) => "retry when the log nodes can read the archive",
-        Error::Unavailable(_) | Error::NotLeader { .. } if is_connected => {
+        Error::Unavailable(_) | Error::NotLeader { .. } | Error::OutcomeUnknown(_)
+            if is_connected =>
+        {
             "`tailfold status` names the nodes that do not answer and the work that waits"
         }
         Error::Unavailable(_) | Error::NotLeader { .. } => {

@@ -55,13 +55,20 @@ pub struct RecordBatch {
     parts: Vec<Part>,
     /// By application, then by shard: the index in `parts` of the part that takes the next record.
     open_parts: Vec<(AppId, Vec<Option<u32>>)>,
-    record_count: u32,
+    /// For each record.
+    has_idempotency_key: Vec<bool>,
     size_bytes: usize,
 }
 
 impl RecordBatch {
     pub(crate) fn new(layout: Arc<ClusterMap>) -> Self {
-        Self { layout, parts: Vec::new(), open_parts: Vec::new(), record_count: 0, size_bytes: 0 }
+        Self {
+            layout,
+            parts: Vec::new(),
+            open_parts: Vec::new(),
+            has_idempotency_key: Vec::new(),
+            size_bytes: 0,
+        }
     }
 
     /// Adds `record`, unless it exceeds a size limit.
@@ -84,8 +91,8 @@ impl RecordBatch {
         self.size_bytes -= part.records.get_size_bytes();
         part.records.push(record);
         self.size_bytes += part.records.get_size_bytes();
-        part.indexes.push(self.record_count);
-        self.record_count += 1;
+        part.indexes.push(self.has_idempotency_key.len() as u32);
+        self.has_idempotency_key.push(!record.idempotency_key.is_empty());
         if part.records.get_size_bytes() >= FULL_PART_BYTES
             || part.indexes.len() >= TARGET_BATCH_RECORDS
         {
@@ -95,11 +102,11 @@ impl RecordBatch {
     }
 
     pub fn len(&self) -> usize {
-        self.record_count as usize
+        self.has_idempotency_key.len()
     }
 
     pub fn is_empty(&self) -> bool {
-        self.record_count == 0
+        self.has_idempotency_key.is_empty()
     }
 
     /// Returns the encoded size of the records.
@@ -107,34 +114,46 @@ impl RecordBatch {
         self.size_bytes
     }
 
-    pub(crate) fn into_parts(self) -> (Vec<Part>, usize) {
-        (self.parts, self.record_count as usize)
+    /// Returns whether each record has an idempotency key.
+    pub fn get_idempotency_key_flags(&self) -> &[bool] {
+        &self.has_idempotency_key
+    }
+
+    /// Also returns whether each record has an idempotency key.
+    pub(crate) fn into_parts(self) -> (Vec<Part>, Vec<bool>) {
+        (self.parts, self.has_idempotency_key)
     }
 }
 
 /// The results of a submitted batch. Dropping it does not cancel the appends.
 pub struct PendingBatch {
     parts: Vec<(Vec<u32>, PendingAppend)>,
-    record_count: usize,
+    has_idempotency_key: Vec<bool>,
 }
 
 impl PendingBatch {
-    pub(crate) fn new(parts: Vec<(Vec<u32>, PendingAppend)>, record_count: usize) -> Self {
-        Self { parts, record_count }
+    pub(crate) fn new(
+        parts: Vec<(Vec<u32>, PendingAppend)>,
+        has_idempotency_key: Vec<bool>,
+    ) -> Self {
+        Self { parts, has_idempotency_key }
     }
 
     /// Returns one result for each record, in the order of [`RecordBatch::push`].
     pub async fn wait_for_results(self) -> Vec<Result<Receipt, AppendError>> {
-        let mut results = vec![Ok(Receipt::default()); self.record_count];
+        let mut results = vec![Ok(Receipt::default()); self.has_idempotency_key.len()];
         for (indexes, pending) in self.parts {
             let result = pending.await;
             for (part_index, batch_index) in indexes.into_iter().enumerate() {
-                results[batch_index as usize] = match &result {
+                let has_key = self.has_idempotency_key[batch_index as usize];
+                let result = match &result {
                     Ok(result) => {
                         Receipt::from_outcome(result.outcomes[part_index], result.timestamp)
                     }
                     Err(error) => Err(error.clone()),
                 };
+                results[batch_index as usize] =
+                    result.map_err(|error| error.into_record_error(has_key));
             }
         }
         results

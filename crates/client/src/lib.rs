@@ -70,7 +70,7 @@ pub use faults::{Fault, FaultSelection, RedriveSummary};
 pub use follower::OutputFollower;
 pub use listing::WorkloadFilter;
 pub use live_query::{LiveState, QueryError};
-pub use portable_producer::PortableProducer;
+pub use portable_producer::{NEW_PRODUCER, PortableProducer};
 pub use producer::{PendingAppend, Producer};
 pub use releases::CopyOptions;
 pub use restore_pause::{DRAIN_REMEDY, RestoreProgress, describe_drain, list_app_names};

@@ -20,7 +20,7 @@ use tailfold_protocol::{
 use crate::{AppendError, Client, Receipt, RecordBatch, batch::Part};
 
 /// The text of a producer without sessions.
-const NEW_PRODUCER: &str = "new";
+pub const NEW_PRODUCER: &str = "new";
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 struct Session {
@@ -46,7 +46,7 @@ impl PortableProducer {
         client: &Client,
         batch: RecordBatch,
     ) -> Vec<Option<Result<Receipt, AppendError>>> {
-        let (mut parts, record_count) = batch.into_parts();
+        let (mut parts, has_idempotency_key) = batch.into_parts();
         parts.sort_by_key(|part| part.shard);
         let shards = parts.chunk_by_mut(|left, right| left.shard == right.shard);
         let appends = shards.map(async |parts| {
@@ -54,11 +54,24 @@ impl PortableProducer {
             let results = self.append_parts(client, &mut session, parts).await;
             (parts, session, results)
         });
-        let mut results = vec![None; record_count];
+        let mut results = vec![None; has_idempotency_key.len()];
         for (parts, session, shard_results) in join_all(appends).await {
+            let had_session = self.sessions.contains_key(&parts[0].shard);
             self.sessions.extend(session.map(|session| (parts[0].shard, session)));
             for (index, result) in parts.iter().flat_map(|part| &part.indexes).zip(shard_results) {
-                results[*index as usize] = Some(result);
+                // The session identifies a record in each attempt that a transient error asks for.
+                let is_transient = matches!(
+                    result,
+                    Err(AppendError::NotSaved(
+                        Error::Unavailable(_)
+                            | Error::Overloaded(_)
+                            | Error::NotLeader { .. }
+                            | Error::OutcomeUnknown(_)
+                    ))
+                );
+                let has_key = has_idempotency_key[*index as usize] || (had_session && is_transient);
+                results[*index as usize] =
+                    Some(result.map_err(|error| error.into_record_error(has_key)));
             }
         }
         results

@@ -24,6 +24,8 @@ use crate::{
 const APPEND_OVERHEAD_BYTES: usize = 256;
 
 /// The result of a submitted append to one shard. Dropping it does not cancel the append.
+///
+/// Its error covers this append alone, and no other one with the same idempotency keys.
 pub struct PendingAppend(oneshot::Receiver<Result<AppendResult, AppendError>>);
 
 impl Future for PendingAppend {
@@ -52,8 +54,9 @@ impl Client {
         let permit = self.acquire_budget(shard, &records).await;
         let pending = self.queue_append(shard, records, 1, None, permit);
         self.get_driver(shard).wake_thread();
-        let result = pending.await?;
-        Receipt::from_outcome(result.outcomes[0], result.timestamp)
+        (pending.await)
+            .and_then(|result| Receipt::from_outcome(result.outcomes[0], result.timestamp))
+            .map_err(|error| error.into_record_error(!record.idempotency_key.is_empty()))
     }
 
     /// Appends `batch` and returns one result for each record, in order. Records of one workload
@@ -111,7 +114,7 @@ impl Client {
 
 /// A pipelined sequence of appends. Each workload's records are saved in submission order.
 ///
-/// After one append fails, every append of this producer that is not yet sent fails as not saved,
+/// After one append fails, every append of this producer that is not yet sent is refused,
 /// so no record overtakes a failed one. Create a new producer to continue.
 pub struct Producer {
     client: Client,
@@ -121,7 +124,7 @@ pub struct Producer {
 impl Producer {
     /// Submits `batch` without waiting for its results. Waits while a shard's buffer is full.
     pub async fn submit_batch(&mut self, batch: RecordBatch) -> PendingBatch {
-        let (parts, record_count) = batch.into_parts();
+        let (parts, has_idempotency_key) = batch.into_parts();
         let mut pending_parts = Vec::with_capacity(parts.len());
         for part in parts {
             let permit = match self.try_acquire_budget(part.shard, &part.records) {
@@ -135,7 +138,7 @@ impl Producer {
             pending_parts.push((part.indexes, pending));
         }
         self.wake_threads();
-        PendingBatch::new(pending_parts, record_count)
+        PendingBatch::new(pending_parts, has_idempotency_key)
     }
 
     /// Submits `record_count` records of one application that all belong to `shard`

@@ -94,8 +94,31 @@ impl ApiError {
         Self::new(StatusCode::INTERNAL_SERVER_ERROR, "internal", message)
     }
 
-    /// Marks an append that was refused before any of its records was submitted.
-    pub(crate) fn mark_not_saved(mut self) -> Self {
+    /// Returns whether every attempt of the request gets this refusal.
+    pub(crate) fn is_request_invalid(&self) -> bool {
+        matches!(
+            self.status,
+            StatusCode::BAD_REQUEST
+                | StatusCode::FORBIDDEN
+                | StatusCode::NOT_FOUND
+                | StatusCode::PAYLOAD_TOO_LARGE
+                | StatusCode::UNSUPPORTED_MEDIA_TYPE
+        )
+    }
+
+    /// Marks an append that was refused before any of its records was submitted. Another attempt
+    /// can have saved a record that has an idempotency key.
+    pub(crate) fn mark_refused(mut self, has_idempotency_key: bool) -> Self {
+        if !has_idempotency_key || self.is_request_invalid() {
+            return self.mark_not_saved();
+        }
+        self.error.outcome = Some(Outcome::Unknown);
+        let prefix = "outcome unknown; retry only with the same idempotency key: ";
+        self.error.message.insert_str(0, prefix);
+        self
+    }
+
+    fn mark_not_saved(mut self) -> Self {
         self.error.outcome = Some(Outcome::NotSaved);
         self.error.message.insert_str(0, "not saved: ");
         self
@@ -171,8 +194,9 @@ impl From<AppendError> for ApiError {
             AppendError::KeyConflict { .. } => {
                 (StatusCode::CONFLICT, "idempotency_conflict", Outcome::NotSaved)
             }
-            AppendError::OutcomeUnknown(_) => {
-                (StatusCode::SERVICE_UNAVAILABLE, "outcome_unknown", Outcome::Unknown)
+            AppendError::OutcomeUnknown(cause) => {
+                let Self { status, error } = cause.into();
+                (status, error.code, Outcome::Unknown)
             }
         };
         Self {

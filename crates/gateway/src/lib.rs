@@ -16,6 +16,7 @@ mod https;
 mod idempotency_key;
 mod joined_agents;
 mod kafka;
+mod key_detector;
 mod limits;
 pub mod lines;
 mod node;

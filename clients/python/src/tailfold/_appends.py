@@ -16,7 +16,7 @@ from datetime import datetime
 from functools import lru_cache
 from json.encoder import encode_basestring_ascii
 
-from ._errors import TailfoldError, parse_error
+from ._errors import Outcome, TailfoldError, parse_error
 from ._transport import Backoff, Transport, parse_lines
 from ._types import Receipt
 
@@ -28,6 +28,16 @@ _MAX_REQUEST_LINE_COUNT = 65_536
 # Half of the idle time after which a shard forgets a producer.
 _PRODUCER_LIFETIME_S = 1800.0
 _NEW_PRODUCER = "new"
+# Every attempt of a request gets these refusals.
+_REPEATABLE_CODES = frozenset(
+    {
+        "idempotency_conflict",
+        "invalid_request",
+        "permission_denied",
+        "too_large",
+        "unknown_application",
+    }
+)
 
 AppendResult = Receipt | TailfoldError
 
@@ -56,15 +66,29 @@ def _add_idempotency_key(line: str, idempotency_key: str) -> str:
     return f'{{"idempotency_key":{_encode_key("idempotency_key", idempotency_key)},{line[1:]}'
 
 
+def _has_idempotency_key(line: str) -> bool:
+    return line.startswith('{"idempotency_key"')
+
+
 def ensure_idempotency_key(line: str) -> str:
     """A generated key starts with the time, because increasing keys need no lookup."""
-    if line.startswith('{"idempotency_key"'):
+    if _has_idempotency_key(line):
         return line
     return _add_idempotency_key(line, f"{time.time_ns():016x}{secrets.token_urlsafe(12)}")
 
 
-def build_overtaking_error(cause: TailfoldError) -> TailfoldError:
-    return TailfoldError(cause.code, f"an earlier record failed: {cause.message}", "not_saved")
+def build_overtaking_error(cause: TailfoldError, line: str) -> TailfoldError:
+    """Returns the result of `line`, which is not sent because of `cause`."""
+    outcome: Outcome = "unknown" if _has_idempotency_key(line) else "not_saved"
+    return TailfoldError(cause.code, f"an earlier record failed: {cause.message}", outcome)
+
+
+def include_other_appends(error: TailfoldError, line: str) -> TailfoldError:
+    """Another append can save the record if the caller has given `line` an idempotency key."""
+    is_refused = error.outcome == "not_saved" and error.code not in _REPEATABLE_CODES
+    if is_refused and _has_idempotency_key(line):
+        return TailfoldError(error.code, error.message, "unknown")
+    return error
 
 
 def _find_failures(results: Iterable[AppendResult]) -> dict[int, TailfoldError]:
@@ -94,7 +118,8 @@ class Appender:
 
     def append_line(self, path: str, line: str) -> AppendResult:
         """Uses an idempotency key, which saves the request that opens a producer's session."""
-        return self._append_with_retries(path, [ensure_idempotency_key(line)], None)[0]
+        [result] = self._append_with_retries(path, [ensure_idempotency_key(line)], None)
+        return result if isinstance(result, Receipt) else include_other_appends(result, line)
 
     def append_lines(self, path: str, lines: list[str]) -> list[AppendResult]:
         """Returns one result for each line."""
@@ -102,10 +127,14 @@ class Appender:
         for request_lines in _split_lines(lines):
             producer = self._take_producer(path)
             request_results = self._append_with_retries(path, request_lines, producer)
+            failures = _find_failures(request_results)
+            for index, error in failures.items():
+                request_results[index] = include_other_appends(error, request_lines[index])
             results += request_results
-            if failures := _find_failures(request_results):
-                error = build_overtaking_error(failures[min(failures)])
-                return results + [error] * (len(lines) - len(results))
+            if failures:
+                cause, unsent_lines = failures[min(failures)], lines[len(results) :]
+                results += [build_overtaking_error(cause, line) for line in unsent_lines]
+                return results
             self._idle_producers[path].append(producer)
         return results
 

@@ -3,7 +3,7 @@
 from datetime import datetime
 from time import monotonic
 
-from ._appends import encode_line, ensure_idempotency_key
+from ._appends import encode_line, ensure_idempotency_key, include_other_appends
 from ._errors import Outcome, TailfoldError, parse_error
 from ._transport import ATTEMPT_TIMEOUT_S, Backoff, Transport, parse_lines
 from ._types import CallResult, Record, parse_output
@@ -12,7 +12,8 @@ from ._types import CallResult, Record, parse_output
 def call_workload(
     transport: Transport, path: str, record: Record, wait_s: float, timeout_s: float
 ) -> CallResult:
-    body = ensure_idempotency_key(encode_line(*record)).encode()
+    line = encode_line(*record)
+    body = ensure_idempotency_key(line).encode()
     deadline, backoff = monotonic() + wait_s, Backoff(timeout_s)
     result: CallResult | None = None
     outcome: Outcome = "not_saved"
@@ -27,7 +28,8 @@ def call_workload(
             if outcome == "not_saved" or error.outcome == "saved":
                 outcome = error.outcome or "unknown"
             if not backoff.wait_for_retry(error):
-                raise TailfoldError(error.code, error.message, outcome) from error
+                failure = TailfoldError(error.code, error.message, outcome)
+                raise include_other_appends(failure, line) from error
     return result
 
 

@@ -7,6 +7,7 @@ from ._types import Receipt
 Outcome = Literal["not_saved", "unknown", "saved"]
 
 _TRANSIENT_CODES = frozenset({"connection_failed", "outcome_unknown", "overloaded", "unavailable"})
+_UNKNOWN_PREFIX = "outcome unknown; retry only with the same idempotency key: "
 
 
 class TailfoldError(Exception):
@@ -14,6 +15,7 @@ class TailfoldError(Exception):
 
     `code` is the gateway's error code, or "connection_failed". For an append, `outcome` is
     "not_saved" or "unknown". After "unknown", a retry is safe only with the same idempotency key.
+    With an idempotency key of the caller, only an invalid request or a conflict is "not_saved".
     A call whose record is saved and whose outputs are unreadable has "saved".
     After "history_lost", a subscription from `resume_cursor` skips no output of the new history.
     """
@@ -57,6 +59,9 @@ class BatchError(TailfoldError):
 
 def parse_error(body: dict[str, Any]) -> TailfoldError:
     error = body["error"]
-    return TailfoldError(
-        error["code"], error["message"], error.get("outcome"), error.get("resume_cursor")
-    )
+    code, outcome = error["code"], error.get("outcome")
+    message = error["message"]
+    # The outcome is that of this request. The client adds those of other attempts itself.
+    if outcome == "unknown" and code != "outcome_unknown":
+        outcome, message = "not_saved", message.removeprefix(_UNKNOWN_PREFIX)
+    return TailfoldError(code, message, outcome, error.get("resume_cursor"))

@@ -43,7 +43,7 @@ class Producer:
 
     A record is sent at once if no request is in flight, and otherwise with the next request.
     After a record fails, including with a key conflict, no further request is sent: `send`,
-    `flush` and `close` raise, and each queued record fails as "not_saved".
+    `flush` and `close` raise, and each queued record fails without being sent.
     """
 
     def __init__(self, append_lines: Callable[[list[str]], list[AppendResult]]) -> None:
@@ -70,7 +70,7 @@ class Producer:
             while len(self._queue) > _MAX_QUEUED_BATCHES:
                 self._changed.wait()
             if self._error:
-                raise build_overtaking_error(self._error) from self._error
+                raise build_overtaking_error(self._error, line) from self._error
             if self._is_closed:
                 raise ValueError("the producer is closed")
             if not self._queue or self._queue[-1].size_bytes >= REQUEST_SIZE_BYTES:
@@ -104,7 +104,7 @@ class Producer:
         while batch := self._take_batch():
             results: list[AppendResult]
             if self._error:
-                results = [build_overtaking_error(self._error)] * len(batch.lines)
+                results = [build_overtaking_error(self._error, line) for line in batch.lines]
             else:
                 try:
                     results = self._append_lines(batch.lines)

@@ -8,7 +8,7 @@ use axum::{
     response::{IntoResponse, Response},
 };
 use serde::{Deserialize, Serialize};
-use tailfold_client::{AppendError, PortableProducer, RecordBatch};
+use tailfold_client::{NEW_PRODUCER, PortableProducer, RecordBatch};
 use tailfold_protocol::{
     AppId, Error,
     access::{Action, Scope},
@@ -17,12 +17,17 @@ use tailfold_protocol::{
     text::{parse_duration, strip_byte_order_mark},
 };
 
-use super::{calls::Calls, openapi::Binary, streams::create_lines_response};
+use super::{
+    calls::{Calls, wait_until_interrupted},
+    openapi::Binary,
+    streams::create_lines_response,
+};
 use crate::{
     access::Caller,
     error::ApiError,
     extract::{AppPath, Path, Query, WorkloadPath},
     idempotency_key::IdempotencyKey,
+    key_detector::KeyDetector,
     lines::{AppendLine, Encoding, LineDecoder, LineEncoder},
 };
 
@@ -94,6 +99,7 @@ pub(super) async fn append_input(
     query: Result<Query<AppendParameters>, ApiError>,
     request: Request,
 ) -> Result<Response, ApiError> {
+    let has_key = request.headers().contains_key("idempotency-key");
     let parse_request = async {
         let (caller, Path(path), Query(parameters)) = (caller?, path?, query?);
         let scope = Scope::Workloads { app: &path.app, key_prefix: &path.key };
@@ -115,13 +121,16 @@ pub(super) async fn append_input(
         Ok((caller, app, path.key, idempotency_key, body, call))
     };
     let (caller, app, key, idempotency_key, body, (wait, encoding)) =
-        parse_request.await.map_err(ApiError::mark_not_saved)?;
+        parse_request.await.map_err(|error: ApiError| error.mark_refused(has_key))?;
     let record =
         AppendRecord { app, key: &key, idempotency_key: &idempotency_key, data: &body.bytes };
     let receipt = caller.gateway.client.append(&record).await?;
     drop(body);
     let outputs = match wait {
-        Some(wait) => caller.gateway.client.wait_for_outputs(app, &key, receipt, wait).await,
+        Some(wait) => {
+            let outputs = caller.gateway.client.wait_for_outputs(app, &key, receipt, wait);
+            wait_until_interrupted(outputs, caller.wait_for_interruption()).await
+        }
         None => Ok(None),
     };
     let outputs = outputs.map_err(|error| ApiError::from(error).mark_saved(&receipt))?;
@@ -148,8 +157,13 @@ pub(super) async fn append_lines(
     caller: Result<Caller, ApiError>,
     path: Result<Path<AppPath>, ApiError>,
     query: Result<Query<AppendParameters>, ApiError>,
-    request: Request,
+    mut request: Request,
 ) -> Result<Response, ApiError> {
+    // Like an idempotency key, a producer's sessions identify the records in every attempt.
+    let has_sessions = query.as_ref().is_ok_and(|Query(parameters)| {
+        parameters.producer.as_deref().is_some_and(|text| text != NEW_PRODUCER)
+    });
+    let key_detector = KeyDetector::attach_to_request(&mut request);
     let parse_request = async {
         let (caller, Path(path), Query(parameters)) = (caller?, path?, query?);
         let scope = Scope::Workloads { app: &path.app, key_prefix: &caller.grant.key_prefix };
@@ -183,8 +197,14 @@ pub(super) async fn append_lines(
         Ok((caller, batch, body, calls, producer))
     };
     // The body's share of the memory budget stands for the batch until the results arrive.
-    let (caller, batch, body, calls, producer) =
-        parse_request.await.map_err(ApiError::mark_not_saved)?;
+    let (caller, batch, body, calls, producer) = match parse_request.await {
+        Ok(parsed) => parsed,
+        Err(error) => {
+            let has_key =
+                !error.is_request_invalid() && (has_sessions || key_detector.may_have_key().await);
+            return Err(error.mark_refused(has_key));
+        }
+    };
     if let Some(producer) = producer {
         return Ok(append_with_producer(&caller, producer, batch).await);
     }
@@ -207,22 +227,30 @@ async fn append_with_producer(
     mut producer: PortableProducer,
     batch: RecordBatch,
 ) -> Response {
-    let create_refusal =
-        |code, message| ApiError::new(StatusCode::CONFLICT, code, message).mark_not_saved();
+    let create_refusal = |code, message| {
+        [false, true]
+            .map(|has_key| ApiError::new(StatusCode::CONFLICT, code, message).mark_refused(has_key))
+    };
     let opened = create_refusal("producer_opened", "repeat the record with the new `producer`");
     let expired = create_refusal(
         "producer_expired",
         "the producer has expired, or was used for other records",
     );
     let mut encoder = LineEncoder::default();
-    for result in producer.append_batch(&caller.gateway.client, batch).await {
+    let key_flags = batch.get_idempotency_key_flags().to_vec();
+    let results = producer.append_batch(&caller.gateway.client, batch).await;
+    for (result, has_key) in results.into_iter().zip(key_flags) {
         match result {
             Some(Ok(receipt)) => encoder.write_receipt(&receipt),
-            None => encoder.write_object(&opened),
-            Some(Err(AppendError::NotSaved(
-                Error::ProducerExpired | Error::ProducerRewound | Error::SequenceReused { .. },
-            ))) => encoder.write_object(&expired),
-            Some(Err(error)) => encoder.write_object(&ApiError::from(error)),
+            None => encoder.write_object(&opened[usize::from(has_key)]),
+            Some(Err(error)) => match error.get_refusal() {
+                Some(
+                    Error::ProducerExpired | Error::ProducerRewound | Error::SequenceReused { .. },
+                ) => {
+                    encoder.write_object(&expired[usize::from(has_key)]);
+                }
+                _ => encoder.write_object(&ApiError::from(error)),
+            },
         }
     }
     encoder.write_object(&serde_json::json!({ "producer": producer.to_string() }));

@@ -3,11 +3,11 @@
 use std::time::{Duration, Instant};
 
 use axum::response::Response;
-use futures_util::{StreamExt, stream};
+use futures_util::{FutureExt, StreamExt, stream};
 use tailfold_client::{AppendError, Receipt};
-use tailfold_protocol::AppId;
+use tailfold_protocol::{AppId, Error, records::OutputBatch};
 
-use super::streams::stream_lines;
+use super::streams::stream_with_keepalives;
 use crate::{
     access::Caller,
     error::ApiError,
@@ -16,6 +16,18 @@ use crate::{
 
 /// Bounds the outputs that one response holds while its caller does not read.
 const MAX_CONCURRENT_WAIT_COUNT: usize = 16;
+
+/// Ends the wait for `outputs` at `interruption`, like a timeout, so that the receipt is returned.
+pub(super) async fn wait_until_interrupted(
+    outputs: impl Future<Output = Result<Option<OutputBatch>, Error>>,
+    interruption: impl Future,
+) -> Result<Option<OutputBatch>, Error> {
+    tokio::select! {
+        biased;
+        _ = interruption => Ok(None),
+        outputs = outputs => outputs,
+    }
+}
 
 pub(super) struct Calls {
     pub app: AppId,
@@ -35,27 +47,28 @@ impl Calls {
     ) -> Response {
         let Self { app, keys, wait, encoding } = self;
         let (client, deadline) = (caller.gateway.client.clone(), Instant::now() + wait);
+        let interruption = caller.wait_for_interruption().map(drop).boxed().shared();
         let lines = stream::iter(keys.into_iter().zip(results)).map(move |(key, result)| {
-            let (client, _reservation) = (client.clone(), &reservation);
+            let (client, interruption, _reservation) =
+                (client.clone(), interruption.clone(), &reservation);
             async move {
                 let mut encoder = LineEncoder::new(encoding);
                 let write_line = async {
                     let (receipt, wait) = (result?, deadline - Instant::now());
-                    let outputs = client.wait_for_outputs(app, &key, receipt, wait).await;
+                    // The block sends no request after the interruption.
+                    let outputs = async { client.wait_for_outputs(app, &key, receipt, wait).await };
+                    let outputs = wait_until_interrupted(outputs, interruption).await;
                     let outputs =
                         outputs.map_err(|error| ApiError::from(error).mark_saved(&receipt))?;
-                    Ok::<_, ApiError>(encoder.write_call_result(
-                        None,
-                        &receipt,
-                        outputs.as_ref(),
-                    )?)
+                    (encoder.write_call_result(None, &receipt, outputs.as_ref()))
+                        .map_err(|error| ApiError::from(error).mark_saved(&receipt))
                 };
                 if let Err(error) = write_line.await {
                     encoder.write_object(&error);
                 }
-                Ok(encoder.take_lines())
+                encoder.take_lines()
             }
         });
-        stream_lines(caller, lines.buffered(MAX_CONCURRENT_WAIT_COUNT))
+        stream_with_keepalives(lines.buffered(MAX_CONCURRENT_WAIT_COUNT))
     }
 }

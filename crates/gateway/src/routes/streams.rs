@@ -69,13 +69,20 @@ pub(super) fn stream_lines(
     caller: Caller,
     chunks: impl Stream<Item = Result<Vec<u8>, ApiError>> + Send + 'static,
 ) -> Response {
-    let lines = end_at_interruption(caller, chunks).map(|result| {
-        Ok::<_, Infallible>(result.unwrap_or_else(|error| {
+    stream_with_keepalives(end_at_interruption(caller, chunks).map(|result| {
+        result.unwrap_or_else(|error| {
             let mut encoder = LineEncoder::default();
             encoder.write_object(&error);
             encoder.take_lines()
-        }))
-    });
+        })
+    }))
+}
+
+/// Like [`stream_lines`], for `chunks` that handle their own errors and interruptions.
+pub(super) fn stream_with_keepalives(
+    chunks: impl Stream<Item = Vec<u8>> + Send + 'static,
+) -> Response {
+    let lines = chunks.map(Ok::<_, Infallible>);
     let lines = stream::unfold(Box::pin(lines), |mut lines| async {
         let chunk = tokio::time::timeout(KEEPALIVE_INTERVAL, lines.next()).await;
         Some((chunk.unwrap_or_else(|_| Some(Ok(b" ".to_vec())))?, lines))

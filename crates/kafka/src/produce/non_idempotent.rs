@@ -109,17 +109,13 @@ fn combine_results(results: &[Result<Receipt, AppendError>]) -> Result<(), Refus
     let Some(error) = errors.find(|error| !matches!(error, AppendError::KeyConflict { .. })) else {
         return Ok(());
     };
-    let is_unsaved = results.iter().all(|result| matches!(result, Err(AppendError::NotSaved(_))));
-    let code = match error {
-        AppendError::NotSaved(Error::QuotaExceeded(_)) if is_unsaved => {
-            ResponseError::PolicyViolation
-        }
-        AppendError::NotSaved(Error::DiskFull { .. }) if is_unsaved => {
-            ResponseError::KafkaStorageError
-        }
-        AppendError::NotSaved(Error::QuotaExceeded(_) | Error::DiskFull { .. }) => {
-            ResponseError::UnknownServerError
-        }
+    let is_unsaved = results
+        .iter()
+        .all(|result| result.as_ref().is_err_and(|error| error.get_refusal().is_some()));
+    let code = match error.get_refusal() {
+        Some(Error::QuotaExceeded(_)) if is_unsaved => ResponseError::PolicyViolation,
+        Some(Error::DiskFull { .. }) if is_unsaved => ResponseError::KafkaStorageError,
+        Some(Error::QuotaExceeded(_) | Error::DiskFull { .. }) => ResponseError::UnknownServerError,
         _ => ResponseError::RequestTimedOut,
     };
     Err(Refusal::new(code, error))
