@@ -43,6 +43,17 @@ impl Caller {
         serde_json::from_slice(strip_byte_order_mark(&body.bytes))
             .map_err(|error| ApiError::new_invalid(format!("invalid request body: {error}")))
     }
+
+    /// Accepts only an empty body or `{}`. Ignoring a parameter in it would widen the request.
+    pub(crate) async fn refuse_body(&self, request: Request) -> Result<(), ApiError> {
+        let body = self.read_body("", request, "the request body", MAX_JSON_BYTES).await?;
+        match body.bytes.trim_ascii() {
+            b"" | b"{}" => Ok(()),
+            _ => Err(ApiError::new_invalid(
+                "this endpoint takes no body; pass its parameters in the query string",
+            )),
+        }
+    }
 }
 
 async fn read_charged_body(

@@ -76,8 +76,10 @@ pub(super) async fn revoke_token(
     change_key: ChangeKey,
     Path(name): Path<String>,
     _: Query<NoParameters>,
+    request: Request,
 ) -> Result<StatusCode, ApiError> {
     caller.authorize_cluster(Action::Administer)?;
+    caller.refuse_body(request).await?;
     let client = change_key.bind_client(&caller.gateway.client);
     client.apply_change(Change::RevokeToken { name }, caller.get_actor()).await?;
     Ok(StatusCode::NO_CONTENT)

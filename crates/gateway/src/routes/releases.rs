@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use axum::{Json, http::StatusCode, response::Response};
+use axum::{Json, extract::Request, http::StatusCode, response::Response};
 use futures_util::StreamExt;
 use serde::Deserialize;
 use tailfold_client::{CopyOptions, FaultSelection, RedriveSummary};
@@ -47,8 +47,10 @@ pub(super) async fn promote_canary(
     change_key: ChangeKey,
     Path(AppPath { app }): Path<AppPath>,
     Query(parameters): Query<PromoteParameters>,
+    request: Request,
 ) -> Result<Json<DeployReport>, ApiError> {
     caller.authorize_prefix(Action::Administer, &app, "").await?;
+    caller.refuse_body(request).await?;
     let allowances = Allowances {
         state_change: parameters.allow_state_change == Some(true),
         new_traps: parameters.allow_new_traps == Some(true),
@@ -84,8 +86,10 @@ pub(super) async fn roll_back(
     change_key: ChangeKey,
     Path(AppPath { app }): Path<AppPath>,
     Query(parameters): Query<RollbackParameters>,
+    request: Request,
 ) -> Result<Json<DeployReport>, ApiError> {
     caller.authorize_prefix(Action::Administer, &app, "").await?;
+    caller.refuse_body(request).await?;
     change_key.check_presence(parameters.idempotent)?;
     let (gateway, allows_state_change) =
         (&caller.gateway, parameters.allow_state_change == Some(true));
@@ -114,8 +118,10 @@ pub(super) async fn pause_workloads(
     change_key: ChangeKey,
     Path(AppPath { app }): Path<AppPath>,
     Query(PauseParameters { key }): Query<PauseParameters>,
+    request: Request,
 ) -> Result<StatusCode, ApiError> {
     caller.authorize_prefix(Action::Administer, &app, "").await?;
+    caller.refuse_body(request).await?;
     let client = change_key.bind_client(&caller.gateway.client);
     client.pause_workloads(&app, key.as_deref(), caller.get_actor()).await?;
     Ok(StatusCode::NO_CONTENT)
@@ -145,8 +151,10 @@ pub(super) async fn resume_workloads(
     change_key: ChangeKey,
     Path(AppPath { app }): Path<AppPath>,
     Query(ResumeParameters { key, skip_input, idempotent }): Query<ResumeParameters>,
+    request: Request,
 ) -> Result<StatusCode, ApiError> {
     caller.authorize_prefix(Action::Administer, &app, "").await?;
+    caller.refuse_body(request).await?;
     change_key.check_presence(idempotent)?;
     let client = change_key.bind_client(&caller.gateway.client);
     let (key, actor) = (key.as_deref(), caller.get_actor());
@@ -168,8 +176,10 @@ const DRAIN_TIMEOUT: std::time::Duration = std::time::Duration::from_secs(10);
 pub(super) async fn resume_cluster(
     caller: Caller,
     _: Query<NoParameters>,
+    request: Request,
 ) -> Result<Json<serde_json::Value>, ApiError> {
     caller.authorize_cluster(Action::Administer)?;
+    caller.refuse_body(request).await?;
     let was_paused = caller
         .gateway
         .client
@@ -226,8 +236,10 @@ pub(super) async fn redrive_faults(
     caller: Caller,
     Path(AppPath { app }): Path<AppPath>,
     Query(parameters): Query<FaultParameters>,
+    request: Request,
 ) -> Result<Json<RedriveSummary>, ApiError> {
     caller.authorize_prefix(Action::Administer, &app, "").await?;
+    caller.refuse_body(request).await?;
     Ok(Json(
         caller
             .gateway
@@ -246,8 +258,10 @@ pub(super) async fn dismiss_faults(
     caller: Caller,
     Path(AppPath { app }): Path<AppPath>,
     Query(parameters): Query<FaultParameters>,
+    request: Request,
 ) -> Result<Json<RedriveSummary>, ApiError> {
     caller.authorize_prefix(Action::Administer, &app, "").await?;
+    caller.refuse_body(request).await?;
     Ok(Json(
         caller
             .gateway

@@ -162,6 +162,27 @@ async fn a_skipped_input_is_rejected_in_every_replay() {
 }
 
 #[tokio::test]
+async fn a_parameter_in_the_body_is_refused_instead_of_ignored() {
+    let fixture = Fixture::start().await;
+    for target in [
+        "POST /v1/apps/echo/pause",
+        "POST /v1/apps/echo/resume",
+        "POST /v1/apps/echo/promote",
+        "POST /v1/apps/echo/rollback",
+        "POST /v1/apps/echo/redrive",
+        "DELETE /v1/apps/echo/rejections",
+        "POST /v1/resume",
+        "DELETE /v1/tokens/other",
+    ] {
+        for body in ["key=a", r#"{"key":"a"}"#] {
+            fixture.send(target, body).await.assert_error(400, "invalid_request", "takes no body");
+        }
+    }
+    assert!(!fixture.run_checked("admin-log").await.contains("every workload"));
+    fixture.send("POST /v1/apps/echo/pause", "{}").await.get_text();
+}
+
+#[tokio::test]
 async fn pausing_an_application_holds_present_and_future_keys() {
     let fixture = Fixture::start_bank("").await;
     fixture.append_amounts("a", "1").await;
