@@ -109,10 +109,18 @@ impl Workload {
     }
 
     /// Returns the first waiting input that would enter or continue on a withdrawn deployment.
-    pub(super) fn find_withdrawn_offset(&self, releases: Releases<'_>) -> Option<InputOffset> {
+    pub(super) fn find_withdrawn_offset(
+        &self,
+        releases: Releases<'_>,
+        version: FormatVersion,
+    ) -> Option<InputOffset> {
         let Position { next_input_offset: offset, deployment, .. } = self.position;
         let continues = offset == InputOffset(0) || self.list_due_boundaries().is_empty();
-        if continues && self.has_waiting_inputs() && releases.is_withdrawn(deployment) {
+        // After a failed migration, the inputs run on an earlier deployment than the position's.
+        let is_withdrawn = releases.is_withdrawn(deployment)
+            || (version >= FormatVersion::V4
+                && releases.is_withdrawn(self.find_running_deployment(deployment)));
+        if continues && self.has_waiting_inputs() && is_withdrawn {
             return Some(offset);
         }
         let mut pending = self.get_pending_boundaries().iter();

@@ -30,7 +30,8 @@ impl ShardState {
         if let Some(cause) = self.find_imposed_pause(workload) {
             self.set_pause(index, Some(cause), observer);
         } else if workload.position.deployment != self.get_latest_deployment(workload.app)
-            && let Some(offset) = workload.find_withdrawn_offset(self.get_releases(workload.app))
+            && let Some(offset) =
+                workload.find_withdrawn_offset(self.get_releases(workload.app), self.active_version)
         {
             let (workload, releases) = self.get_workload_and_releases(index);
             workload.move_boundaries(releases, offset, None);

@@ -175,6 +175,22 @@ fn a_failed_migration_pauses_only_on_a_withdrawn_deployment() {
 }
 
 #[test]
+fn waiting_inputs_leave_a_withdrawn_module_on_which_a_failed_migration_kept_them() {
+    let mut cluster = TestCluster::new();
+    cluster.deploy_module(2);
+    cluster.process_new_input();
+    cluster.deploy_canary(1, "merchant");
+    cluster.shard.append_inputs(3);
+    assert_eq!(cluster.fail_migration(), StepVerdict::Committed);
+    assert_eq!(cluster.deploy_module(1).withdraws, [DeploymentId(2)]);
+    assert_eq!(cluster.fold_inputs(2), StepVerdict::Superseded);
+    assert_eq!(cluster.list_pending(), [(4, 2)]);
+    assert_eq!(cluster.fail_migration(), StepVerdict::Superseded);
+    let expected = PauseCause::Migration { withdrawn: DeploymentId(2), reason: "no".into() };
+    assert_eq!(cluster.get_pause_cause(), Some(expected));
+}
+
+#[test]
 fn a_canary_governs_its_keys_until_it_is_promoted_or_rolled_back() {
     let mut cluster = TestCluster::new();
     cluster.deploy_canary(2, "other");
