@@ -242,19 +242,17 @@ impl UncommittedResults {
         assert!((start..end).contains(&from), "a step starts at {from}, outside {start}..{end}");
         let first_index = self.count_entries_through(from);
         let (&expected, step_start) = self.get_cursor(first_index);
-        let (from, entries) = (expected.get_point(), &self.entries[first_index..]);
+        let (from, entries) =
+            (expected.get_point(), select_step_entries(&self.entries[first_index..]));
         let (mut last, mut entry_count, mut cursor) = (&entries[0], 0, step_start);
         // The outputs of a single transaction already have their input index.
-        let is_single = entries.len() == 1;
+        let is_single = first_index + 1 == self.entries.len();
         scratch.clear();
         let (mut first_fault, mut input_index, mut summary) = (None, 0, None);
         let extras = self.get_extras();
         let mut effect_index = extras.effects.partition_point(|effects| effects.start < from);
         let mut step_effects = Vec::new();
         'entries: for entry in entries {
-            if entry.position.deployment != last.position.deployment {
-                break;
-            }
             let range = cursor - self.outputs_start..entry.outputs_end - self.outputs_start;
             let outputs = &self.outputs[range.start as usize..range.end as usize];
             for output in decode_sequence::<StepOutput<'_>>(if is_single { &[] } else { outputs }) {
@@ -309,6 +307,16 @@ impl UncommittedResults {
         });
         last.position.get_point()
     }
+}
+
+/// Returns the first of `entries` that one step can hold. They have one deployment, and timers
+/// follow their last input only in a later step, because a boundary can precede the next input.
+#[inline]
+fn select_step_entries(entries: &[Entry]) -> &[Entry] {
+    let deployment = entries[0].position.deployment;
+    let count = entries.partition_point(|entry| entry.position.deployment == deployment);
+    let timer_count = entries[count - 1].position.timer_count as usize;
+    &entries[..if timer_count < count { count - timer_count } else { count }]
 }
 
 #[cfg(test)]
@@ -378,6 +386,23 @@ mod tests {
         let expected = [(0, true, 0), (2, false, 0), (4, false, 1)]
             .map(|(offset, is_point, count)| (create_position(offset, 1), is_point, count));
         assert_eq!(summaries, expected);
+    }
+
+    #[test]
+    fn timers_that_precede_a_deployment_boundary_have_a_step_of_their_own() {
+        let mut results = UncommittedResults::new(create_position(0, 1));
+        results.record_transaction(create_position(1, 1), InputDigest::default());
+        for timer_count in 1..=2 {
+            results.record_effects(Vec::new(), Some(TimerSummary::default()));
+            let position = Position { timer_count, ..create_position(1, 1) };
+            results.record_transaction(position, InputDigest::default());
+        }
+        results.record_migration(MigrationVerdict::Migrated);
+        results.record_transaction(create_position(2, 2), InputDigest::default());
+        let steps = encode_steps(&results, InputOffset(0));
+        let ends = steps.iter().map(|step| step.unwrap().get_end());
+        let ends = Vec::from_iter(ends.map(|end| (end.offset.0, end.timer_count)));
+        assert_eq!(ends, [(1, 0), (1, 2), (2, 0)]);
     }
 
     #[test]
