@@ -35,6 +35,10 @@ struct Mock {
     /// Starts with the next read of a shard's batch.
     outage_duration: Option<Duration>,
     outage_end: Option<Instant>,
+    /// Whether a missing object gets 404, as with `s3:ListBucket`.
+    reports_missing_objects: bool,
+    /// The number of further requests that get 403, by path.
+    refusal_counts: BTreeMap<String, u32>,
 }
 
 fn compute_entity_tag(content: &[u8]) -> String {
@@ -90,11 +94,19 @@ async fn serve_request(
     }
     if mock.outage_end > Some(Instant::now()) {
         return StatusCode::SERVICE_UNAVAILABLE.into_response();
+    } else if let Some(count @ 1..) = mock.refusal_counts.get_mut(uri.path()) {
+        *count -= 1;
+        return StatusCode::FORBIDDEN.into_response();
     } else if method == Method::PUT {
         return mock.put_object(uri.path(), &headers, body);
     }
     let Some(object) = mock.objects.get(uri.path()) else {
-        return StatusCode::FORBIDDEN.into_response();
+        let status = if mock.reports_missing_objects {
+            StatusCode::NOT_FOUND
+        } else {
+            StatusCode::FORBIDDEN
+        };
+        return status.into_response();
     };
     let modified_at = "Fri, 08 Jan 2027 00:00:00 GMT".to_owned();
     let metadata = [("etag", compute_entity_tag(object)), ("last-modified", modified_at)];
@@ -108,15 +120,67 @@ async fn serve_request(
     (StatusCode::PARTIAL_CONTENT, metadata, range, object.slice(first..=last)).into_response()
 }
 
-#[tokio::test(flavor = "multi_thread")]
-async fn backs_up_with_an_instance_role_and_restores_despite_an_outage_and_lost_responses()
--> Result<()> {
-    let _permit = acquire_cluster_permit().await;
-    let (mock, directory) = (Arc::<Mutex<Mock>>::default(), tempfile::tempdir()?);
+/// Returns the mock and its endpoint.
+async fn start_mock() -> Result<(Arc<Mutex<Mock>>, String)> {
+    let mock = Arc::<Mutex<Mock>>::default();
     let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await?;
     let endpoint = format!("http://{}", listener.local_addr()?);
     let router = Router::new().fallback(serve_request).with_state(mock.clone());
     tokio::spawn(axum::serve(listener, router).into_future());
+    Ok((mock, endpoint))
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_restore_takes_no_transient_refusal_for_a_missing_object() -> Result<()> {
+    let _permit = acquire_cluster_permit().await;
+    let ((mock, endpoint), directory) = (start_mock().await?, tempfile::tempdir()?);
+    mock.lock().unwrap().reports_missing_objects = true;
+    let mut options =
+        LocalOptions { log_node_count: 1, agent_count: 1, ..LocalOptions::new(BINARY) };
+    let url = "s3://bucket/prefix";
+    options.settings.shard_count = 1;
+    options.settings.archive = Some(ArchiveConfig {
+        url: url.into(),
+        endpoint: Some(endpoint.clone()),
+        ..ArchiveConfig::default()
+    });
+    let environment =
+        [("AWS_ACCESS_KEY_ID", "key"), ("AWS_SECRET_ACCESS_KEY", "s"), ("NO_PROXY", "127.0.0.1")];
+    options.environment = environment.map(|(name, value)| (name.into(), value.into())).into();
+    let mut cluster = LocalCluster::start(&directory.path().join("old"), options)?;
+    let run_command = async |arguments: &str| {
+        let mut command = tokio::process::Command::new(BINARY);
+        command.args(arguments.split_whitespace()).envs(environment).current_dir(&directory);
+        let output = command.output().await.unwrap();
+        assert!(output.status.success(), "{arguments}: {output:?}");
+        String::from_utf8(output.stdout).unwrap()
+    };
+    for _ in 0..2 {
+        run_command("backup wait --cluster old").await;
+    }
+    cluster.kill_nodes();
+    // A request of the killed node can still add a batch, which only moves the time forward.
+    let plan_restore = async |name: &str| {
+        let restore = format!("--restore-from {url} --restore-endpoint {endpoint}");
+        let output = run_command(&format!("init {name} --log 127.0.0.1 {restore}")).await;
+        output.lines().find(|line| line.starts_with("Restored cluster")).unwrap().to_owned()
+    };
+    let expected = plan_restore("intact").await;
+    for name_part in ["shard-0/batches/", "metadata/batches/"] {
+        let Mock { objects, refusal_counts, .. } = &mut *mock.lock().unwrap();
+        let path = objects.keys().rfind(|path| path.contains(name_part)).unwrap();
+        refusal_counts.insert(path.clone(), 4);
+    }
+    let actual = plan_restore("refused").await;
+    ensure!(actual >= expected, "actual={actual}, expected={expected}");
+    Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn backs_up_with_an_instance_role_and_restores_despite_an_outage_and_lost_responses()
+-> Result<()> {
+    let _permit = acquire_cluster_permit().await;
+    let ((mock, endpoint), directory) = (start_mock().await?, tempfile::tempdir()?);
 
     let mut options =
         LocalOptions { log_node_count: 1, agent_count: 1, ..LocalOptions::new(BINARY) };

@@ -9,7 +9,7 @@ use object_store::{
 };
 use parking_lot::Mutex;
 use tailfold_protocol::archive::ArchiveConfig;
-use tokio::runtime::Runtime;
+use tokio::{runtime::Runtime, time::Instant};
 use url::Url;
 
 use super::{
@@ -26,6 +26,10 @@ const PART_SIZE_BYTES: usize = 8 << 20;
 /// A read times out after this long, plus its duration at `MIN_READ_BYTES_PER_SECOND`.
 const READ_TIMEOUT: Duration = Duration::from_secs(2);
 const MIN_READ_BYTES_PER_SECOND: u64 = 512 << 10;
+/// No object has this name.
+const ABSENT_NAME: &str = "absent";
+/// For this long after a 404, a 403 never means a missing object. Then a changed policy can apply.
+const NOT_FOUND_LIFETIME: Duration = Duration::from_secs(60);
 
 /// Opens `s3:` and `file:` URLs.
 pub struct ObjectStores;
@@ -49,6 +53,8 @@ struct ObjectStoreArchive {
     directory: Option<ArchiveDirectory>,
     /// The error of the last read, if it failed.
     read_failure: Mutex<Option<String>>,
+    /// When the store last answered that an object is missing.
+    not_found_at: Mutex<Option<Instant>>,
     /// Held by the one read that contacts the store after a failure.
     probe_lock: Mutex<()>,
     /// `None` only while dropping.
@@ -80,8 +86,16 @@ impl ObjectStoreArchive {
             .thread_name("archive")
             .enable_all()
             .build()?;
-        let (read_failure, probe_lock) = Default::default();
-        Ok(Self { store, prefix, directory, read_failure, probe_lock, runtime: Some(runtime) })
+        let (read_failure, not_found_at, probe_lock) = Default::default();
+        Ok(Self {
+            store,
+            prefix,
+            directory,
+            read_failure,
+            not_found_at,
+            probe_lock,
+            runtime: Some(runtime),
+        })
     }
 
     fn get_path(&self, name: &str) -> io::Result<Path> {
@@ -90,22 +104,34 @@ impl ObjectStoreArchive {
     }
 
     /// Without `s3:ListBucket`, S3 refuses the read of a missing object. An object is missing if a
-    /// known one is readable and its own metadata is not; that of an object in cold storage is.
+    /// known one is readable and its own metadata is not; that of an object in cold storage is. In a
+    /// store that reports missing objects as such, a refusal is a failure like any other.
     fn classify_refusal(&self, path: &Path) -> io::Result<io::ErrorKind> {
         use object_store::Error::{NotFound, PermissionDenied};
         // Any other failure, such as an outage, says nothing about the object.
         let is_readable = |path: &Path| {
             self.wait_for(async {
-                match self.store.head(path).await {
+                match self.store.head(path).await.inspect_err(|error| self.record_not_found(error))
+                {
                     Err(PermissionDenied { .. } | NotFound { .. }) => Ok(false),
                     result => result.map(|_| true),
                 }
             })
         };
+        is_readable(&self.get_path(ABSENT_NAME)?)?;
+        if self.not_found_at.lock().is_some_and(|time| time.elapsed() < NOT_FOUND_LIFETIME) {
+            return Ok(io::ErrorKind::Other);
+        }
         let has_access =
             is_readable(&self.get_path(MARKER_NAME)?)? || is_readable(&self.get_path(PROBE_NAME)?)?;
         let is_missing = has_access && !is_readable(path)?;
         Ok(if is_missing { io::ErrorKind::NotFound } else { io::ErrorKind::PermissionDenied })
+    }
+
+    fn record_not_found(&self, error: &object_store::Error) {
+        if matches!(error, object_store::Error::NotFound { .. }) {
+            *self.not_found_at.lock() = Some(Instant::now());
+        }
     }
 
     /// Returns the entity tag and the content of an object, unless it is missing.
@@ -159,7 +185,9 @@ impl ObjectStoreArchive {
             Ok(Err(error @ object_store::Error::PermissionDenied { .. })) => {
                 Err(io::Error::new(self.classify_refusal(path)?, error))
             }
-            Ok(result) => result.map_err(io::Error::from),
+            Ok(result) => {
+                result.inspect_err(|error| self.record_not_found(error)).map_err(io::Error::from)
+            }
             Err(_) => Err(io::Error::other(format!("a read timed out after {timeout:?}"))),
         };
         let error = result.as_ref().err().filter(|error| error.kind() != io::ErrorKind::NotFound);
