@@ -107,5 +107,5 @@ pub async fn is_trimmed(client: &Client, app: AppId, key: &str, from: InputOffse
 
 /// Returns a year that is in the future whenever the test runs.
 pub fn get_future_year() -> i16 {
-    jiff::Timestamp::now().to_zoned(jiff::tz::TimeZone::UTC).year() + 100
+    jiff::Timestamp::now().to_zoned_datetime(jiff::tz::TimeZone::UTC).year() + 100
 }
