@@ -24,7 +24,7 @@ use crate::{
     error::ConnectionError,
     fetch::{Fetcher, list_offsets},
     frames::{MAX_FRAME_BYTES, MEMORY_TIMEOUT, Request, read_frame, write_frame},
-    groups::{Coordinators, GroupApi, decode_commit},
+    groups::{ConnectionStamp, Coordinators, GroupApi, decode_commit},
     metadata::describe_cluster,
     produce::{Appender, IdempotentProducers},
     sasl::authenticate_connection,
@@ -69,11 +69,12 @@ impl KafkaServer {
         shutdown: impl Future<Output = ()>,
     ) {
         let serve = async {
+            let (coordinators, stamp) = (&self.coordinators, self.coordinators.stamp_connection());
             let authentication = authenticate_connection(&self.broker, &mut stream);
             let caller = timeout(AUTHENTICATION_TIMEOUT, authentication).await??;
             let _permit = admit_token(caller.create_requester()).await?;
             let (appender, fetcher) = Default::default();
-            let session = Session { caller, coordinators: &self.coordinators, appender, fetcher };
+            let session = Session { caller, coordinators, stamp, appender, fetcher };
             session.serve_requests(stream, shutdown).await
         };
         match serve.await {
@@ -90,6 +91,7 @@ impl KafkaServer {
 struct Session<'a> {
     caller: Caller,
     coordinators: &'a Coordinators,
+    stamp: ConnectionStamp,
     appender: Appender,
     fetcher: Fetcher,
 }
@@ -135,6 +137,9 @@ impl Session<'_> {
                 let permit =
                     pending_bytes.acquire_many(size_bytes.min(MAX_PENDING_BYTES) as u32).await;
                 let _ = sender.send((response, charge, permit)).await;
+                if self.stamp.is_fenced() {
+                    return Err(ConnectionError::Fenced);
+                }
             }
         };
         let read_until_shutdown = async {
@@ -192,7 +197,7 @@ impl Session<'_> {
 
     async fn answer_request(&mut self, request: &Request) -> Result<Bytes, ConnectionError> {
         let (caller, envelope) = (&self.caller, request.envelope);
-        let groups = GroupApi { caller, coordinators: self.coordinators };
+        let groups = GroupApi { caller, coordinators: self.coordinators, stamp: &self.stamp };
         macro_rules! respond {
             ($handler:expr $(, $argument:expr)*) => {
                 envelope.encode_response(&$handler($($argument,)* request.decode_body()?).await)

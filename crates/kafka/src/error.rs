@@ -61,6 +61,8 @@ pub(crate) enum ConnectionError {
     Unsupported { api_key: ApiKey, version: i16 },
     #[error("the gateway is isolated, so the client must move to another one")]
     Isolated,
+    #[error("the group's offsets can have changed since the connection opened, so it must reopen")]
+    Fenced,
     #[error(transparent)]
     Cluster(#[from] Error),
     #[error(transparent)]

@@ -81,7 +81,8 @@ impl GroupApi<'_> {
     pub async fn delete_groups(self, request: DeleteGroupsRequest) -> DeleteGroupsResponse {
         let mut response = DeleteGroupsResponse::default();
         for name in request.groups_names {
-            let deletion = self.run_operation(&name, |group, _| {
+            let deletion = self.run_change(&name, |group, _, stamp| {
+                group.fence.lock().admit_deletion(stamp)?;
                 if !group.membership.is_empty() {
                     return Err(ResponseError::NonEmptyGroup);
                 }
@@ -106,7 +107,8 @@ impl GroupApi<'_> {
             });
             (Vec::from_iter(partitions), topic.name)
         }));
-        let deletion = self.run_operation(&request.group_id, move |group, _| {
+        let deletion = self.run_change(&request.group_id, move |group, _, stamp| {
+            group.fence.lock().admit_deletion(stamp)?;
             if group.membership.is_empty() && group.list_applications().next().is_none() {
                 return Err(ResponseError::GroupIdNotFound);
             }

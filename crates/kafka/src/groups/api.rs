@@ -13,6 +13,7 @@ use tokio::{sync::oneshot, time::Instant};
 
 use super::{
     coordinator::{Coordinators, Group, locate_group},
+    fence::{ConnectionStamp, FENCED_CODE, Stamp},
     membership::Waiter,
 };
 use crate::{
@@ -30,6 +31,7 @@ const GROUP_KEY_TYPE: i8 = 0;
 pub(crate) struct GroupApi<'a> {
     pub caller: &'a Caller,
     pub coordinators: &'a Coordinators,
+    pub stamp: &'a ConnectionStamp,
 }
 
 impl GroupApi<'_> {
@@ -104,6 +106,20 @@ impl GroupApi<'_> {
         self.wait_for_operation(name, run_and_reply).await
     }
 
+    /// Like [`Self::run_operation`], for one that passes the connection's stamp to the group's fence.
+    pub(super) async fn run_change<T: Send + 'static>(
+        self,
+        name: &str,
+        change: impl FnOnce(&mut Group, Instant, Stamp) -> Result<T, ResponseError> + Send + 'static,
+    ) -> Result<T, Refusal> {
+        let stamp = self.stamp.0.lock().ok_or(FENCED_CODE);
+        let result = self.run_operation(name, move |group, now| change(group, now, stamp?)).await;
+        if result.as_ref().is_err_and(|refusal| refusal.code == FENCED_CODE) {
+            *self.stamp.0.lock() = None;
+        }
+        result
+    }
+
     pub async fn find_coordinator(
         self,
         request: FindCoordinatorRequest,
@@ -124,6 +140,13 @@ impl GroupApi<'_> {
                 let command =
                     KafkaCommand::FindCoordinator { group, candidate, owner: self.find_owner() };
                 match broker.send_command(shard, command).await? {
+                    KafkaResponse::Coordinator(node) if node == candidate => {
+                        // A takeover must precede the stamp of the connection that the client uses
+                        // next. The client's next request reports a failure.
+                        let _ = self.run_operation(&request.key, |_, _| Ok(())).await;
+                        *self.stamp.0.lock() = Some(self.coordinators.stamps.take_stamp());
+                        Ok(node)
+                    }
                     KafkaResponse::Coordinator(node) => Ok(node),
                     other => Err(describe_wrong_response(other)),
                 }

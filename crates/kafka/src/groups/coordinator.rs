@@ -15,16 +15,22 @@ use tokio::{
     time::{Instant, timeout_at},
 };
 
-use super::membership::Membership;
+use super::{
+    fence::{ChangeFence, ConnectionStamp, StampCounter},
+    membership::Membership,
+};
 use crate::broker::Broker;
 
 const RENEWAL_INTERVAL: Duration = Duration::from_millis(1500);
+/// A group without a fence counts as taken over, which costs its consumers one retry.
+const MAX_FENCE_COUNT: usize = 16_384;
 
 pub(super) type Operation = Box<dyn FnOnce(&mut Group, Instant) + Send>;
 
 /// The coordinator's copy of a group.
 pub(super) struct Group {
     pub membership: Membership,
+    pub fence: Arc<Mutex<ChangeFence>>,
     offsets: GroupOffsets,
     update: Option<GroupUpdate>,
 }
@@ -56,11 +62,29 @@ pub(super) fn locate_group(broker: &Broker, key: &GroupKey) -> GroupId {
     broker.client.locate_shard(AppId(0), &format!("{}{}", key.key_prefix, key.name))
 }
 
-/// The queues of the running tasks. A connection has at most one operation in them.
+/// The groups that this gateway coordinates.
 #[derive(Clone, Default)]
-pub(crate) struct Coordinators(Arc<Mutex<BTreeMap<GroupKey, mpsc::UnboundedSender<Operation>>>>);
+pub(crate) struct Coordinators {
+    /// The queues of the running tasks. A connection has at most one operation in them.
+    queues: Arc<Mutex<BTreeMap<GroupKey, mpsc::UnboundedSender<Operation>>>>,
+    fences: Arc<Mutex<BTreeMap<GroupKey, Arc<Mutex<ChangeFence>>>>>,
+    pub(super) stamps: StampCounter,
+}
 
 impl Coordinators {
+    /// Must precede the connection's first response.
+    pub fn stamp_connection(&self) -> ConnectionStamp {
+        ConnectionStamp(Some(self.stamps.take_stamp()).into())
+    }
+
+    fn open_fence(&self, key: &GroupKey) -> Arc<Mutex<ChangeFence>> {
+        let mut fences = self.fences.lock();
+        if fences.len() >= MAX_FENCE_COUNT && !fences.contains_key(key) {
+            fences.pop_first();
+        }
+        fences.entry(key.clone()).or_default().clone()
+    }
+
     /// Drops `operation` if this gateway cannot coordinate the group.
     pub(super) fn submit_operation(
         &self,
@@ -68,15 +92,17 @@ impl Coordinators {
         (key, owner): (GroupKey, Option<AppId>),
         operation: Operation,
     ) {
-        let mut queues = self.0.lock();
+        let mut queues = self.queues.lock();
         let queue = queues.entry(key).or_insert_with_key(|key| {
             let (sender, mut receiver) = mpsc::unbounded_channel();
             let (coordinators, broker, key) = (self.clone(), broker.clone(), key.clone());
             tokio::spawn(async move {
-                if let Err(error) = coordinate_group(&broker, (&key, owner), &mut receiver).await {
+                if let Err(error) =
+                    coordinate_group(&broker, &coordinators, (&key, owner), &mut receiver).await
+                {
                     tracing::warn!(group = key.name, %error, "cannot coordinate a consumer group");
                 }
-                coordinators.0.lock().remove(&key);
+                coordinators.queues.lock().remove(&key);
             });
             sender
         });
@@ -87,6 +113,7 @@ impl Coordinators {
 /// Returns when the group is idle or has another coordinator, or this gateway is isolated.
 async fn coordinate_group(
     broker: &Broker,
+    coordinators: &Coordinators,
     (key, owner): (&GroupKey, Option<AppId>),
     queue: &mut mpsc::UnboundedReceiver<Operation>,
 ) -> Result<(), Error> {
@@ -95,11 +122,13 @@ async fn coordinate_group(
     let KafkaResponse::Group(stored) = broker.send_command(shard, load).await? else {
         return Ok(());
     };
+    let fence = coordinators.open_fence(key);
+    fence.lock().record_load(&stored, coordinators.stamps.take_stamp());
     // The members' timeouts count only the time in which the coordinator could receive heartbeats.
     // `now` therefore stops at `deadline` while the gateway is frozen or waits for the shard.
     let [mut now, mut deadline, mut used_at, mut measured_at, mut renewed_at] = [Instant::now(); 5];
     let membership = Membership::restore(stored.generation, now);
-    let mut group = Group { membership, offsets: stored.offsets, update: None };
+    let mut group = Group { membership, fence, offsets: stored.offsets, update: None };
     let (mut revision, mut operations) = (stored.revision, Vec::new());
     loop {
         let wakeup_at = (measured_at + (deadline - now)).min(renewed_at + RENEWAL_INTERVAL);
@@ -121,6 +150,7 @@ async fn coordinate_group(
         let is_renewal_due = measured_at >= renewed_at + RENEWAL_INTERVAL;
         if group.update.is_some() || generation.is_some() || is_renewal_due {
             (revision, renewed_at) = (revision + 1, measured_at);
+            group.fence.lock().revision = revision;
             let update = GroupUpdate { generation, ..group.update.take().unwrap_or_default() };
             let command = KafkaCommand::UpdateGroup {
                 group: key.clone(),

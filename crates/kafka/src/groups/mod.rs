@@ -4,9 +4,12 @@
 mod administration;
 mod api;
 mod coordinator;
+mod fence;
 mod identity;
 mod members;
 mod membership;
 mod offsets;
 
-pub(crate) use self::{api::GroupApi, coordinator::Coordinators, offsets::decode_commit};
+pub(crate) use self::{
+    api::GroupApi, coordinator::Coordinators, fence::ConnectionStamp, offsets::decode_commit,
+};

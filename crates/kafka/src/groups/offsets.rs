@@ -94,8 +94,9 @@ impl GroupApi<'_> {
                     .with_partitions(partitions),
             );
         }
-        let commit = self.run_operation(&group_id, move |group, now| {
+        let commit = self.run_change(&group_id, move |group, now, stamp| {
             group.membership.authorize_commit(now, &member_id, generation_id)?;
+            group.fence.lock().admit_commit(stamp, (&member_id, generation_id), &offsets)?;
             group.commit_offsets(offsets);
             Ok(())
         });

@@ -6,4 +6,5 @@ mod groups;
 mod partial_batches;
 mod producers;
 mod restore;
+mod stale_commits;
 pub(super) mod support;

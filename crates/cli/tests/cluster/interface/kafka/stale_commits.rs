@@ -1,0 +1,60 @@
+//! Changes of offsets that reach a gateway after their client has retried them elsewhere.
+
+use kafka_protocol::{
+    ResponseError::CoordinatorNotAvailable,
+    messages::{DeleteGroupsRequest, FindCoordinatorRequest, OffsetFetchRequest},
+    protocol::StrBytes,
+};
+use tailfold_bench::kafka_client::KafkaConnection;
+use tailfold_protocol::{NodeId, Role};
+
+use super::support::{Peer, get_group_id, parse_code};
+use crate::{interface::fixture::Fixture, support::wait_until};
+
+async fn connect_to_gateway(fixture: &Fixture, index: u32) -> Peer {
+    let config = fixture.cluster.get_config(NodeId::new(Role::Gateway, index)).unwrap();
+    let connection = KafkaConnection::connect(&config.listen_address.to_string()).await.unwrap();
+    Peer(connection.authenticate(&fixture.token).await.unwrap())
+}
+
+/// Returns a new connection to the gateway, which has become the coordinator.
+async fn move_group(fixture: &Fixture, index: u32) -> Peer {
+    let mut peer = connect_to_gateway(fixture, index).await;
+    let request = FindCoordinatorRequest::default().with_key(get_group_id().0);
+    let is_coordinator = async || {
+        let response = peer.send_request(request.clone()).await;
+        (response.error_code, response.node_id.0) == (0, index as i32)
+    };
+    wait_until("the other gateway's lease has ended", is_coordinator).await.unwrap();
+    peer
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_delayed_change_does_not_overwrite_a_commit_at_another_gateway() {
+    let fixture = Fixture::start_with(|options| options.gateway_count = 2).await;
+    let no_member = (&StrBytes::default(), -1);
+    let mut consumer = move_group(&fixture, 0).await;
+    assert_eq!(consumer.commit_offset(no_member, 10).await, Ok(()));
+    let mut administrator = connect_to_gateway(&fixture, 0).await;
+    assert_eq!(move_group(&fixture, 1).await.commit_offset(no_member, 20).await, Ok(()));
+    let mut peer = move_group(&fixture, 0).await;
+
+    assert_eq!(consumer.commit_offset(no_member, 100).await, Err(CoordinatorNotAvailable));
+    assert!(consumer.0.exchange_request(&OffsetFetchRequest::default()).await.is_err());
+    let request = DeleteGroupsRequest::default().with_groups_names(vec![get_group_id()]);
+    let error_code = administrator.send_request(request).await.results[0].error_code;
+    assert_eq!(parse_code(error_code), Err(CoordinatorNotAvailable));
+    assert_eq!(peer.fetch_committed_offset().await, Ok(Some(20)));
+    assert_eq!(peer.commit_offset(no_member, 30).await, Ok(()));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_delayed_commit_does_not_overwrite_one_of_a_later_connection() {
+    let fixture = Fixture::start().await;
+    let no_member = (&StrBytes::default(), -1);
+    let (mut earlier, mut later) = (Peer::connect(&fixture).await, Peer::connect(&fixture).await);
+    assert_eq!(earlier.commit_offset(no_member, 10).await, Ok(()));
+    assert_eq!(later.commit_offset(no_member, 20).await, Ok(()));
+    assert_eq!(earlier.commit_offset(no_member, 100).await, Err(CoordinatorNotAvailable));
+    assert_eq!(later.fetch_committed_offset().await, Ok(Some(20)));
+}
