@@ -7,7 +7,7 @@ use tailfold_protocol::{
     cluster::ClusterMap,
     codec::encode_stored_in,
     effect::EncodedCause,
-    kafka::KafkaCommand,
+    kafka::{KafkaCommand, Part, sequences::PartHeader},
     limits::{MAX_APPEND_BATCH_BYTES, MAX_KEY_QUERY_BATCH_BYTES, MAX_RECORD_BYTES},
     origin::Redrive,
     records::AppendBatch,
@@ -49,6 +49,15 @@ pub fn check_request(
         ShardRequest::KafkaCommand(command) => {
             check_kafka_access(session)?;
             match &**command {
+                KafkaCommand::AppendPart(Part {
+                    header: PartHeader { evidence: Some(_), .. },
+                    ..
+                })
+                | KafkaCommand::ResumeStream { pipeline_id: Some(_), .. }
+                    if state.active_version < FormatVersion::V4 =>
+                {
+                    Err(build_activation_error(context))
+                }
                 KafkaCommand::AppendPart(part) => {
                     check_records(context, state, session, &part.records)?;
                     let mut records = part.records.iter().flatten();

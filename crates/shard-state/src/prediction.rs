@@ -90,7 +90,9 @@ impl SpeculativeInputs {
                 entry.appends.extend(entry.is_certain.then_some(command))
             }
             Command::Kafka(
-                KafkaCommand::ResumeStream { epoch: 1.., .. } | KafkaCommand::SealStream { .. },
+                KafkaCommand::ResumeStream { epoch: 1.., .. }
+                | KafkaCommand::ResumeStream { pipeline_id: Some(_), .. }
+                | KafkaCommand::SealStream { .. },
             ) => entry.is_certain = false,
             // A new session can expire others, a deployment creates boundaries, a shorter lifetime
             // expires keys, and a redrive takes offsets.

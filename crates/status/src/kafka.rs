@@ -44,7 +44,7 @@ pub(super) fn diagnose_producers(status: &ClusterStatus) -> Vec<Problem> {
             .map(|conflict| format!("input {} of {:?}", conflict.offset, conflict.key));
         problems.push(Problem::new(
             format!(
-                "{count} acknowledged Kafka records of {} were not saved, the last at {}, because they reused the idempotency key of another payload: {}.",
+                "Kafka records of {} were not saved in {count} attempts, the last at {}, because they reused the idempotency key of another payload: {}.",
                 application.name,
                 latest.last_at,
                 Vec::from_iter(inputs).join(", "),

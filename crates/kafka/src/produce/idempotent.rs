@@ -8,6 +8,7 @@
 //!
 //! Both clients retry from their oldest pending batch. So that batch is known once the connection
 //! receives sequence 0, or a sequence that it has already passed.
+//! A renumbering that this does not prevent is left to [`super::renumbering`].
 //! journal/kafka-producer-errors.md has the clients' rules.
 
 use std::{collections::BTreeMap, future::ready};
@@ -26,7 +27,10 @@ use tailfold_protocol::{
 };
 use xxhash_rust::xxh3::xxh3_64;
 
-use super::{PendingAppend, parts::PartSender, segments::divide_batch, validation::InputBatch};
+use super::{
+    PendingAppend, key_conflicts::build_late_conflict_error, parts::PartSender,
+    renumbering::EpochResults, segments::divide_batch, validation::InputBatch,
+};
 use crate::{
     access::Caller,
     broker::describe_wrong_response,
@@ -51,8 +55,11 @@ struct BatchRun {
     next_sequence: u64,
     /// Whether the producer held no earlier batch when it sent the first one.
     has_oldest_batch: bool,
-    /// Whether the producer's oldest pending batch is refused, so that none of the later is saved.
-    is_refused: bool,
+    /// The sequence of the producer's oldest pending batch if that is refused, so that none of the
+    /// later is saved.
+    refused_sequence: Option<u64>,
+    /// From the connection's earlier runs of the partition.
+    results: EpochResults,
     /// `None` until the shards have accepted the start of the run.
     sender: Option<PartSender>,
     /// Succeeds once all batches are saved.
@@ -60,12 +67,13 @@ struct BatchRun {
 }
 
 impl BatchRun {
-    fn new(sequence: ProducerSequence, is_retry: bool) -> Self {
+    fn new(sequence: ProducerSequence, is_retry: bool, results: EpochResults) -> Self {
         Self {
             epoch: sequence.epoch,
             next_sequence: sequence.first_sequence as u64,
             has_oldest_batch: is_retry || sequence.first_sequence == 0,
-            is_refused: false,
+            refused_sequence: None,
+            results,
             sender: None,
             completion: ready(Ok(())).boxed().shared(),
         }
@@ -80,16 +88,29 @@ impl BatchRun {
         })
     }
 
+    /// Waits for the run's batches, which would look like a gap to the next run. Their own
+    /// responses report a failure.
+    async fn finish_run(mut self) -> EpochResults {
+        let saved_end = self.completion.await.ok().map(|()| self.next_sequence);
+        if let Some(end) = saved_end.or(self.refused_sequence) {
+            self.results.record_acknowledgement(self.epoch, end);
+        }
+        self.results
+    }
+
     async fn send_batch(
         &mut self,
         caller: &Caller,
         partition: i32,
         sequence: ProducerSequence,
         batch: InputBatch<'_>,
-    ) -> Result<(), Refusal> {
+    ) -> Result<PendingAppend, Refusal> {
         let broker = &caller.broker;
         let segments = divide_batch(&caller.get_map(), &batch)?;
-        let sender = match &self.sender {
+        if self.sender.take_if(|sender| sender.is_outdated(broker)).is_some() {
+            self.completion.clone().await?;
+        }
+        let sender = match &mut self.sender {
             Some(sender) => sender,
             None => {
                 let producer = KafkaProducerId(sequence.producer_id);
@@ -104,15 +125,20 @@ impl BatchRun {
                     created_at: batch.get_max_timestamp(),
                     allocated_at: producer.get_allocation_time(),
                 };
-                self.sender.insert(PartSender::resume(broker, stream, &first_batch).await?)
+                self.sender
+                    .insert(PartSender::resume(broker, stream, &first_batch, &self.results).await?)
             }
         };
-        sender.check_quota(broker, &segments).await?;
-        for segment in segments {
-            let previous = self.completion.clone().boxed();
-            self.completion = sender.send_segment(broker, segment, previous).shared();
-        }
-        Ok(())
+        let previous = self.completion.clone().boxed();
+        let parts = sender.send_batch(broker, (&batch, segments), &mut self.results, previous);
+        let parts = parts.await?.shared();
+        // A batch with a key conflict has used its sequences, so the later batches succeed.
+        self.completion = parts.clone().map(|result| result.map(drop)).boxed().shared();
+        let outcome = parts.map(|has_key_conflict| match has_key_conflict? {
+            true => Err(build_late_conflict_error()),
+            false => Ok(()),
+        });
+        Ok(outcome.boxed())
     }
 }
 
@@ -176,15 +202,15 @@ impl IdempotentProducers {
         let mut run = match previous {
             Some(run) if rewind == Some(0) => run,
             previous => {
-                if let Some(previous) = previous {
-                    // Its batches would look like a gap. Their own responses report a failure.
-                    let _ = previous.completion.await;
-                }
+                let results = match previous {
+                    Some(previous) => previous.finish_run().await,
+                    None => EpochResults::default(),
+                };
                 if rewind.is_some() {
                     self.refused_epoch.take_if(|epoch| *epoch == producer_epoch);
                     self.caught_up_producer = Some(sequence.producer_id);
                 }
-                BatchRun::new(sequence, rewind.is_some())
+                BatchRun::new(sequence, rewind.is_some(), results)
             }
         };
         run.next_sequence = run.next_sequence.wrapping_add(header.record_count.into());
@@ -197,10 +223,8 @@ impl IdempotentProducers {
             Err(refusal) => Err(refusal),
         };
         let pending = match result {
-            Ok(()) => run.completion.clone().boxed(),
-            Err(refusal) => {
-                ready(Err(self.fail_run(producer_epoch, &mut run, refusal).await)).boxed()
-            }
+            Ok(pending) => pending,
+            Err(refusal) => ready(Err(self.fail_run(sequence, &mut run, refusal).await)).boxed(),
         };
         if self.runs.len() >= MAX_RUN_COUNT {
             self.runs.pop_first();
@@ -212,7 +236,7 @@ impl IdempotentProducers {
     /// Returns the error that the producer can receive for the last batch of `run`.
     async fn fail_run(
         &mut self,
-        producer_epoch: (i64, i16),
+        sequence: ProducerSequence,
         run: &mut BatchRun,
         refusal: Refusal,
     ) -> Refusal {
@@ -221,8 +245,10 @@ impl IdempotentProducers {
         if is_retriable(refusal.code) {
             return refusal;
         }
-        run.is_refused = run.has_oldest_batch && are_earlier_saved;
-        if run.is_refused && self.are_other_runs_settled(producer_epoch).await {
+        let producer_epoch = (sequence.producer_id, sequence.epoch);
+        let is_refused = run.has_oldest_batch && are_earlier_saved;
+        run.refused_sequence = is_refused.then_some(sequence.first_sequence as u64);
+        if is_refused && self.are_other_runs_settled(producer_epoch).await {
             self.refused_epoch = Some(producer_epoch);
             return refusal;
         }
@@ -234,7 +260,7 @@ impl IdempotentProducers {
     async fn are_other_runs_settled(&self, producer_epoch: (i64, i16)) -> bool {
         for ((producer_id, ..), run) in &self.runs {
             if (*producer_id, run.epoch) == producer_epoch
-                && !run.is_refused
+                && run.refused_sequence.is_none()
                 && run.completion.clone().await.is_err()
             {
                 return false;

@@ -1,8 +1,10 @@
 //! Appends the records of `Produce` requests. A batch is validated whole before any of it is sent.
 
 mod idempotent;
+mod key_conflicts;
 mod non_idempotent;
 mod parts;
+mod renumbering;
 mod retries;
 mod segments;
 mod validation;

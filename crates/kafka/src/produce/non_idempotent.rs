@@ -15,7 +15,11 @@ use tailfold_protocol::{
 };
 use tokio::time::Instant;
 
-use super::{PendingAppend, validation::InputBatch};
+use super::{
+    PendingAppend,
+    key_conflicts::{build_late_conflict_error, check_idempotency_keys},
+    validation::InputBatch,
+};
 use crate::{access::Caller, broker::Broker, error::Refusal};
 
 const WARNING_INTERVAL: Duration = Duration::from_secs(60);
@@ -75,6 +79,9 @@ impl NonIdempotentProducers {
             records.push(record)
         })?;
         self.check_right(caller)?;
+        if !keys.is_empty() {
+            check_idempotency_keys(&broker, &batch).await?;
+        }
         let producer = self.producers.entry(app).or_insert_with(|| broker.client.create_producer());
         if producer.has_failed() {
             *producer = broker.client.create_producer();
@@ -107,7 +114,10 @@ fn send_warning(broker: &Broker, warning: ProducerWarning) {
 fn combine_results(results: &[Result<Receipt, AppendError>]) -> Result<(), Refusal> {
     let mut errors = results.iter().filter_map(|result| result.as_ref().err());
     let Some(error) = errors.find(|error| !matches!(error, AppendError::KeyConflict { .. })) else {
-        return Ok(());
+        return match results.iter().all(Result::is_ok) {
+            true => Ok(()),
+            false => Err(build_late_conflict_error()),
+        };
     };
     let is_unsaved = results
         .iter()

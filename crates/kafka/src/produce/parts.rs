@@ -3,26 +3,43 @@
 
 use std::{collections::BTreeSet, sync::Arc};
 
-use futures_util::{FutureExt, future::try_join_all};
+use futures_util::{
+    FutureExt,
+    future::{BoxFuture, try_join_all},
+};
 use kafka_protocol::ResponseError;
 use parking_lot::Mutex;
 use tailfold_protocol::{
     Error, GroupId,
     kafka::{
         KafkaCommand, KafkaQuery, KafkaResponse, Part, StreamId,
-        sequences::{FirstBatch, Pipeline, ResumeError, StreamReport},
+        history::PartEvidence,
+        sequences::{BatchId, FirstBatch, Pipeline, ResumeError, StreamReport},
     },
+    version::FormatVersion,
 };
 
-use super::{PendingAppend, segments::Segment};
+use super::{
+    PendingAppend,
+    key_conflicts::check_idempotency_keys,
+    renumbering::{EpochResults, RepetitionGuard},
+    segments::{Segment, compute_batch_checksum},
+    validation::InputBatch,
+};
 use crate::{
     broker::{Broker, describe_wrong_response},
     error::Refusal,
 };
 
+/// Resolves to whether a record was not saved because of its idempotency key.
+pub(super) type PendingParts = BoxFuture<'static, Result<bool, Refusal>>;
+
 /// Sends consecutive batches of one stream.
 pub(super) struct PartSender {
     stream: StreamId,
+    /// `None` before format version 4.
+    pipeline_id: Option<u64>,
+    guard: RepetitionGuard,
     progress: Arc<Mutex<Progress>>,
 }
 
@@ -35,6 +52,18 @@ struct Progress {
 /// Other shards can have saved their parts, so the producer must retry under the same sequence.
 fn convert_shard_error(error: Error) -> Refusal {
     Refusal::new(ResponseError::RequestTimedOut, error)
+}
+
+fn convert_resume_error(error: ResumeError) -> Refusal {
+    let code = match error {
+        ResumeError::StaleEpoch { .. } => ResponseError::InvalidProducerEpoch,
+        ResumeError::StateRemoved => ResponseError::PolicyViolation,
+        ResumeError::Gap { .. } | ResumeError::SequenceReused => {
+            ResponseError::OutOfOrderSequenceNumber
+        }
+        ResumeError::PartlySaved { .. } => ResponseError::RequestTimedOut,
+    };
+    Refusal::new(code, error)
 }
 
 async fn collect_reports(
@@ -51,21 +80,34 @@ async fn collect_reports(
     try_join_all(reports).await.map_err(convert_shard_error)
 }
 
+fn has_history(broker: &Broker) -> bool {
+    broker.client.get_cluster_map().active_version >= FormatVersion::V4
+}
+
 impl PartSender {
     pub async fn resume(
         broker: &Broker,
         stream: StreamId,
         batch: &FirstBatch,
+        results: &EpochResults,
     ) -> Result<Self, Refusal> {
         let epoch = batch.epoch;
-        let reports = collect_reports(broker, KafkaCommand::ResumeStream { stream, epoch }).await?;
+        let pipeline_id = has_history(broker).then(|| broker.draw_random());
+        let resume = KafkaCommand::ResumeStream { stream, epoch, pipeline_id };
+        let reports = collect_reports(broker, resume).await?;
         let error = match Pipeline::resume(batch, &reports) {
             Ok(pipeline) => {
                 let shards = (0..).map(GroupId).zip(&reports);
                 let shards_at_quota =
                     shards.filter_map(|(shard, report)| report.is_at_quota.then_some(shard));
                 let progress = Progress { pipeline, shards_at_quota: shards_at_quota.collect() };
-                return Ok(Self { stream, progress: Arc::new(progress.into()) });
+                let guard = RepetitionGuard::new(epoch, &reports, results);
+                return Ok(Self {
+                    stream,
+                    pipeline_id,
+                    guard,
+                    progress: Arc::new(progress.into()),
+                });
             }
             // The producer has abandoned the missing records, and will renumber `batch`. A part of
             // it that is still in flight through another connection must not be saved afterward.
@@ -76,24 +118,49 @@ impl PartSender {
             }
             Err(error) => error,
         };
-        let code = match error {
-            ResumeError::StaleEpoch { .. } => ResponseError::InvalidProducerEpoch,
-            ResumeError::StateRemoved => ResponseError::PolicyViolation,
-            ResumeError::Gap { .. } | ResumeError::SequenceReused => {
-                ResponseError::OutOfOrderSequenceNumber
-            }
-            ResumeError::PartlySaved { .. } => ResponseError::RequestTimedOut,
+        Err(convert_resume_error(error))
+    }
+
+    /// Returns whether the pipeline started before the activation of format version 4.
+    pub fn is_outdated(&self, broker: &Broker) -> bool {
+        self.pipeline_id.is_none() && has_history(broker)
+    }
+
+    /// Sends the `segments` of `batch`, or refuses it before any is sent. The result succeeds once
+    /// `previous` has and all are saved.
+    pub async fn send_batch(
+        &mut self,
+        broker: &Broker,
+        (batch, segments): (&InputBatch<'_>, Vec<Segment>),
+        results: &mut EpochResults,
+        previous: PendingAppend,
+    ) -> Result<PendingParts, Refusal> {
+        let record_count = segments.iter().map(|segment| segment.record_count).sum();
+        let checksum = compute_batch_checksum(&segments);
+        let (whole_batch, is_started) = {
+            let pipeline = &self.progress.lock().pipeline;
+            (pipeline.identify_batch(record_count, checksum), pipeline.is_next_batch_started())
         };
-        Err(Refusal::new(code, error))
+        let whole_batch = whole_batch.map_err(convert_resume_error)?;
+        // A started batch has passed these checks, and must be completed.
+        if !is_started {
+            self.guard.check_batch(&segments, results)?;
+            if segments.iter().any(|segment| segment.has_idempotency_keys) {
+                check_idempotency_keys(broker, batch).await?;
+            }
+            self.check_quota(broker, &segments).await?;
+        }
+        self.guard.record_batch(&segments);
+        let start = previous.map(|result| result.map(|()| false)).boxed();
+        Ok(segments.into_iter().fold(start, |previous, segment| {
+            self.send_segment(broker, segment, whole_batch, previous)
+        }))
     }
 
     /// Refuses the next batch before any of it is sent, if it needs a workload above the quota.
     /// Shards do not refuse a part for that, which would leave its batch partly saved.
-    pub async fn check_quota(&self, broker: &Broker, segments: &[Segment]) -> Result<(), Refusal> {
-        let shards = match &*self.progress.lock() {
-            Progress { pipeline, .. } if pipeline.is_next_batch_started() => return Ok(()),
-            Progress { shards_at_quota, .. } => shards_at_quota.clone(),
-        };
+    async fn check_quota(&self, broker: &Broker, segments: &[Segment]) -> Result<(), Refusal> {
+        let shards = self.progress.lock().shards_at_quota.clone();
         let checks = shards.into_iter().flat_map(|shard| {
             let parts = segments.iter().filter_map(move |segment| segment.find_records(shard));
             parts.map(move |records| async move {
@@ -111,30 +178,39 @@ impl PartSender {
     }
 
     /// Sends `segment` at once. The result succeeds once `previous` has and `segment` is saved.
-    pub fn send_segment(
+    fn send_segment(
         &self,
         broker: &Broker,
         segment: Segment,
-        previous: PendingAppend,
-    ) -> PendingAppend {
+        whole_batch: Option<BatchId>,
+        previous: PendingParts,
+    ) -> PendingParts {
         let pipeline = &mut self.progress.lock().pipeline;
         let batch = pipeline.begin_batch(segment.record_count, segment.compute_checksum());
-        let responses = segment.into_parts().map(|(shard, records, record_count)| {
-            let header = pipeline.add_part(batch, shard, record_count);
-            let part = Part { stream: self.stream, header, records };
-            (shard, broker.send_command(shard, KafkaCommand::AppendPart(part)))
-        });
+        let responses =
+            segment.into_parts().map(|(shard, part)| {
+                let mut header = pipeline.add_part(batch, shard, part.record_count);
+                let fingerprints = part.fingerprints.first().zip(part.fingerprints.last());
+                let fingerprints = fingerprints.map(|(first, last)| [*first, *last]);
+                header.evidence =
+                    self.pipeline_id.zip(whole_batch).map(|(pipeline_id, whole_batch)| {
+                        PartEvidence { pipeline_id, whole_batch, fingerprints }
+                    });
+                let part = Part { stream: self.stream, header, records: part.records };
+                (shard, broker.send_command(shard, KafkaCommand::AppendPart(part)))
+            });
         let (responses, progress) = (Vec::from_iter(responses), self.progress.clone());
         let completion = async move {
-            previous.await?;
+            let mut has_key_conflict = previous.await?;
             for (shard, response) in responses {
                 match response.await.map_err(convert_shard_error)? {
-                    KafkaResponse::DoneAtQuota => progress.lock().shards_at_quota.insert(shard),
-                    _ => progress.lock().shards_at_quota.remove(&shard),
-                };
+                    KafkaResponse::KeyConflict => has_key_conflict = true,
+                    KafkaResponse::DoneAtQuota => _ = progress.lock().shards_at_quota.insert(shard),
+                    _ => _ = progress.lock().shards_at_quota.remove(&shard),
+                }
             }
             progress.lock().pipeline.record_completion(batch.end);
-            Ok(())
+            Ok(has_key_conflict)
         };
         completion.boxed()
     }

@@ -122,12 +122,24 @@ impl<'a> InputBatch<'a> {
         &self,
         mut visit: impl FnMut(&AppendRecord<'_>) -> Result<(), Error>,
     ) -> Result<(), Refusal> {
+        self.visit_timestamped_inputs(|input, _| visit(input))
+    }
+
+    /// Like [`Self::visit_inputs`], with each record's timestamp in milliseconds if it has one.
+    #[inline]
+    pub fn visit_timestamped_inputs(
+        &self,
+        mut visit: impl FnMut(&AppendRecord<'_>, Option<u64>) -> Result<(), Error>,
+    ) -> Result<(), Refusal> {
         self.batch.visit_records(|index, record| {
             let result = self.find_idempotency_key(record).and_then(|idempotency_key| {
-                visit(&AppendRecord {
+                let input = AppendRecord {
                     idempotency_key: &idempotency_key,
                     ..self.convert_record(record)?
-                })
+                };
+                let timestamp_ms =
+                    self.batch.first_timestamp_ms.wrapping_add(record.timestamp_delta);
+                visit(&input, timestamp_ms.try_into().ok())
             });
             result.map_err(|error| {
                 let code = match error {

@@ -70,12 +70,12 @@ impl<'a> FieldReader<'a> {
     #[inline]
     fn read_record(&mut self) -> Option<Record<'a>> {
         let mut fields = Self(self.read_nullable()??);
-        let (_attributes, _timestamp_delta) = (fields.read_bytes(1)?, fields.read_varint()?);
+        let (_attributes, timestamp_delta) = (fields.read_bytes(1)?, fields.read_varint()?);
         let offset_delta = fields.read_varint()?;
         let (key, value) = (fields.read_nullable()?, fields.read_nullable()?);
         let (header_count, headers) = (u32::try_from(fields.read_varint()?).ok()?, fields.0);
         (0..header_count).try_for_each(|_| fields.read_header().map(drop))?;
-        fields.0.is_empty().then_some(Record { offset_delta, key, value, headers })
+        fields.0.is_empty().then_some(Record { offset_delta, timestamp_delta, key, value, headers })
     }
 }
 
@@ -83,6 +83,7 @@ impl<'a> FieldReader<'a> {
 #[derive(Clone, Copy, Debug)]
 pub struct Record<'a> {
     pub offset_delta: i64,
+    pub timestamp_delta: i64,
     pub key: Option<&'a [u8]>,
     pub value: Option<&'a [u8]>,
     headers: &'a [u8],
@@ -106,6 +107,7 @@ impl<'a> Record<'a> {
 pub struct BatchHeader {
     attributes: i16,
     last_offset_delta: i32,
+    first_timestamp_ms: i64,
     max_timestamp_ms: i64,
     /// `None` unless the producer is idempotent.
     pub sequence: Option<ProducerSequence>,
@@ -121,7 +123,7 @@ impl BatchHeader {
 
     fn read_fields(fields: &mut FieldReader<'_>) -> Option<Self> {
         let (attributes, last_offset_delta) = (fields.read_i16()?, fields.read_i32()?);
-        let (_first_timestamp_ms, max_timestamp_ms) = (fields.read_i64()?, fields.read_i64()?);
+        let (first_timestamp_ms, max_timestamp_ms) = (fields.read_i64()?, fields.read_i64()?);
         let sequence = ProducerSequence {
             producer_id: fields.read_i64()?,
             epoch: fields.read_i16()?,
@@ -129,7 +131,14 @@ impl BatchHeader {
         };
         let sequence = (sequence.producer_id >= 0).then_some(sequence);
         let record_count = fields.read_i32()?.try_into().ok()?;
-        Some(Self { attributes, last_offset_delta, max_timestamp_ms, sequence, record_count })
+        Some(Self {
+            attributes,
+            last_offset_delta,
+            first_timestamp_ms,
+            max_timestamp_ms,
+            sequence,
+            record_count,
+        })
     }
 }
 
@@ -138,6 +147,7 @@ impl BatchHeader {
 pub struct Batch<'a> {
     pub base_offset: i64,
     pub last_offset_delta: i32,
+    pub first_timestamp_ms: i64,
     pub max_timestamp_ms: i64,
     pub record_count: u32,
     /// `None` unless the producer is idempotent.
@@ -172,11 +182,18 @@ impl<'a> Batch<'a> {
             let message = "the record batch does not match its checksum";
             return Some(Err(Refusal::new(ResponseError::CorruptMessage, message)));
         }
-        let BatchHeader { attributes, last_offset_delta, max_timestamp_ms, sequence, record_count } =
-            BatchHeader::read_fields(&mut fields)?;
+        let BatchHeader {
+            attributes,
+            last_offset_delta,
+            first_timestamp_ms,
+            max_timestamp_ms,
+            sequence,
+            record_count,
+        } = BatchHeader::read_fields(&mut fields)?;
         Some(Ok(Self {
             base_offset,
             last_offset_delta,
+            first_timestamp_ms,
             max_timestamp_ms,
             record_count,
             sequence,

@@ -1,5 +1,6 @@
 //! What gateways keep on the shards for Kafka clients: producer sequences and consumer groups.
 
+pub mod history;
 pub mod sequences;
 pub mod warnings;
 
@@ -27,9 +28,16 @@ const SHARD_BITS: u32 = 16;
 pub enum KafkaCommand {
     /// Returns `ProducerId`. `shard` is the recipient.
     AllocateProducerId { shard: GroupId },
-    /// Returns `Stream`. From then on the shard refuses the parts of lower epochs.
-    ResumeStream { stream: StreamId, epoch: i16 },
-    /// Returns `Done` or `DoneAtQuota` once the part is saved, by this request or an earlier one.
+    /// Returns `Stream`. From then on the shard refuses the parts of lower epochs, and the
+    /// new parts of any pipeline other than `pipeline_id`.
+    ResumeStream {
+        stream: StreamId,
+        epoch: i16,
+        #[serde(default, with = "crate::version::since_v4")]
+        pipeline_id: Option<u64>,
+    },
+    /// Returns `Done`, `DoneAtQuota` or `KeyConflict` once the part is saved, by this request or an
+    /// earlier one.
     AppendPart(Part),
     /// Returns `Coordinator`, which is `candidate` unless another gateway holds the lease.
     /// A new group counts for `owner`.
@@ -82,6 +90,8 @@ pub enum KafkaResponse {
     Refused(WorkloadRefusal),
     /// The recent heartbeats of the other gateways.
     Heartbeats(Vec<(NodeId, GatewayHeartbeat)>),
+    /// Like `Done`, but a record of the part's batch reused an idempotency key and is not saved.
+    KeyConflict,
 }
 
 /// What a gateway tells the other gateways through the shards' leaders.

@@ -13,6 +13,7 @@
 //! - Every shard has saved all of its records below any `complete_end`.
 //! - A batch is acknowledged only after all earlier batches of its epoch are saved, because clients
 //!   take an acknowledgement to cover those too.
+//! - A part with evidence is a duplicate only if the shard's [`BatchHistory`] has its batch.
 //! - The first two invariants exclude the records below `start`, whose state has expired. No batch
 //!   below `start` is saved or acknowledged.
 
@@ -20,7 +21,11 @@ use std::{collections::BTreeMap, time::Duration};
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Error, GroupId, Timestamp, version::since_v3};
+use super::history::{BatchHistory, PartEvidence};
+use crate::{
+    Error, GroupId, Timestamp,
+    version::{since_v3, since_v4},
+};
 
 /// A shard keeps a stream for at least this long after its last part.
 pub const MIN_STREAM_LIFETIME: Duration = Duration::from_secs(30 * 60);
@@ -59,6 +64,8 @@ pub struct PartHeader {
     /// The latest `expired_through` of the reports from which the pipeline started.
     #[serde(default, with = "since_v3")]
     pub expired_through: Option<Timestamp>,
+    #[serde(default, with = "since_v4")]
+    pub evidence: Option<PartEvidence>,
 }
 
 /// What a shard does with a part that it does not refuse.
@@ -80,6 +87,8 @@ pub struct StreamState {
     /// Whether the shard saves no more parts of `epoch`.
     #[serde(default, with = "since_v3")]
     is_sealed: bool,
+    #[serde(default, with = "since_v4")]
+    pub history: BatchHistory,
 }
 
 impl StreamState {
@@ -87,9 +96,23 @@ impl StreamState {
         self.parts.last().map_or(self.complete_end, |(batch, _)| batch.end)
     }
 
+    fn get_unrecorded_end(&self) -> u64 {
+        self.history.unrecorded_end.unwrap_or_else(|| self.get_saved_end())
+    }
+
     pub fn raise_epoch(&mut self, epoch: i16) {
         if epoch > self.epoch {
-            *self = Self { epoch, ..Self::default() };
+            let batches = std::mem::take(&mut self.history.batches);
+            let history = BatchHistory { batches, ..Default::default() };
+            *self = Self { epoch, history, ..Self::default() };
+        }
+    }
+
+    /// Fences the other pipelines, unless `epoch` has ended.
+    pub fn register_pipeline(&mut self, epoch: i16, pipeline_id: u64) {
+        self.raise_epoch(epoch);
+        if epoch == self.epoch {
+            self.history.pipeline_id = pipeline_id;
         }
     }
 
@@ -103,7 +126,7 @@ impl StreamState {
         let PartHeader { epoch, batch, record_count, predecessor_end, complete_end, start, .. } =
             *header;
         self.raise_epoch(epoch);
-        let saved_end = self.get_saved_end().max(complete_end);
+        let (saved_end, evidence) = (self.get_saved_end().max(complete_end), header.evidence);
         if epoch < self.epoch || self.is_sealed || batch.first < self.start {
             Err(Error::ProducerExpired)
         } else if self.parts.iter().any(|(saved, _)| saved.conflicts_with(&batch))
@@ -111,10 +134,20 @@ impl StreamState {
         {
             Err(Error::SequenceReused { sequence: batch.first })
         } else if batch.end <= saved_end {
-            Ok(PartVerdict::Duplicate)
+            match evidence.map(|evidence| self.history.find_batch(epoch, evidence.whole_batch)) {
+                Some(None) => Err(Error::SequenceReused { sequence: batch.first }),
+                _ => Ok(PartVerdict::Duplicate),
+            }
+        } else if evidence.is_some_and(|evidence| evidence.pipeline_id != self.history.pipeline_id)
+        {
+            Err(Error::ProducerExpired)
         } else if predecessor_end > saved_end {
             Err(Error::SequenceGap { expected: saved_end, actual: batch.first })
         } else {
+            self.history.unrecorded_end = evidence.map(|_| self.get_unrecorded_end());
+            if let Some(evidence) = &evidence {
+                self.history.record_part(epoch, evidence);
+            }
             self.complete_end = self.complete_end.max(complete_end);
             self.start = self.start.max(start);
             self.parts.retain(|(saved, _)| saved.end > complete_end);
@@ -185,6 +218,10 @@ pub struct Pipeline {
     expired_through: Option<Timestamp>,
     /// The end of the last batch of which an earlier pipeline saved a part.
     resumed_saved_end: u64,
+    /// The batches of `epoch` in the shards' histories when the pipeline started.
+    resumed_batches: Vec<BatchId>,
+    /// The histories can lack a batch that was saved below this sequence.
+    unrecorded_end: u64,
     part_ends: BTreeMap<GroupId, u64>,
 }
 
@@ -202,6 +239,10 @@ impl Pipeline {
         let saved_end = find_maximum(StreamState::get_saved_end);
         let complete_end = find_maximum(|state| state.complete_end);
         let mut start = find_maximum(|state| state.start);
+        let unrecorded_end = find_maximum(StreamState::get_unrecorded_end);
+        let saved_batches = states.clone().flat_map(|state| state.history.list_batches());
+        let resumed_batches =
+            saved_batches.filter(|saved| saved.epoch == epoch).map(|saved| saved.id).collect();
         let is_sealed = states.clone().any(|state| state.is_sealed);
         let first = unwrap_sequence(batch.first, saved_end);
         let batch = BatchId { first, end: first + (batch.end - batch.first), ..batch };
@@ -216,9 +257,9 @@ impl Pipeline {
         let earlier = parts.filter(|(saved, _)| saved.first >= complete_end && saved.end <= first);
         let saved_count: u64 = earlier.map(|(_, record_count)| u64::from(*record_count)).sum();
         let missing_count = first.saturating_sub(complete_end + saved_count);
+        let may_have_expired =
+            find_removal(allocated_at, reports, |report| report.expired_through).is_some();
         if missing_count > 0 || is_sealed {
-            let may_have_expired =
-                find_removal(allocated_at, reports, |report| report.expired_through).is_some();
             if saved_end > first {
                 return Err(ResumeError::PartlySaved { missing_count });
             } else if is_sealed || !(may_have_expired && is_oldest_pending) {
@@ -234,6 +275,8 @@ impl Pipeline {
             start,
             expired_through: reports.iter().filter_map(|report| report.expired_through).max(),
             resumed_saved_end: saved_end,
+            resumed_batches,
+            unrecorded_end: unrecorded_end.max(if may_have_expired { complete_end } else { 0 }),
             part_ends: BTreeMap::new(),
         })
     }
@@ -241,6 +284,26 @@ impl Pipeline {
     /// Returns whether an earlier pipeline has saved a part of the next batch or of a later one.
     pub fn is_next_batch_started(&self) -> bool {
         self.next_sequence < self.resumed_saved_end
+    }
+
+    /// Compares the producer's next whole batch with those that the shards have saved. Returns its
+    /// id, or `None` if the shards can have saved it without evidence.
+    pub fn identify_batch(
+        &self,
+        record_count: u32,
+        checksum: u32,
+    ) -> Result<Option<BatchId>, ResumeError> {
+        let first = self.next_sequence;
+        let batch = BatchId { first, end: first + u64::from(record_count), checksum };
+        if self.resumed_batches.iter().any(|saved| saved.conflicts_with(&batch)) {
+            Err(ResumeError::SequenceReused)
+        } else if first < self.unrecorded_end {
+            Ok(None)
+        } else if first < self.complete_end && !self.resumed_batches.contains(&batch) {
+            Err(ResumeError::SequenceReused)
+        } else {
+            Ok(Some(batch))
+        }
     }
 
     /// Assigns the next `record_count` sequences.
@@ -261,6 +324,7 @@ impl Pipeline {
             complete_end,
             start,
             expired_through,
+            evidence: None,
         }
     }
 
@@ -272,7 +336,7 @@ impl Pipeline {
 }
 
 /// Returns the sequence nearest to `reference` that the wire encodes as `wire_sequence`.
-fn unwrap_sequence(wire_sequence: u64, reference: u64) -> u64 {
+pub fn unwrap_sequence(wire_sequence: u64, reference: u64) -> u64 {
     let distance = (reference + WIRE_SEQUENCE_MODULUS / 2).saturating_sub(wire_sequence);
     wire_sequence + distance / WIRE_SEQUENCE_MODULUS * WIRE_SEQUENCE_MODULUS
 }

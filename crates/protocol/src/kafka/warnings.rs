@@ -19,7 +19,7 @@ pub enum ProducerWarning {
     KeyConflict(AppId, KeyConflict),
 }
 
-/// An acknowledged record that was not saved, because the input at `offset` has the same
+/// A record that was not saved, because the input at `offset` has the same
 /// idempotency key and another payload.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct KeyConflict {

@@ -48,15 +48,29 @@ impl ShardState {
             KafkaCommand::ResumeStream { stream, .. } => Some(stream.app),
             _ => None,
         };
+        let part = match &command {
+            KafkaCommand::AppendPart(part) => Some((part.stream, part.header)),
+            _ => None,
+        };
         let result = (self.check_v2_quota(&command))
             .and_then(|()| self.kafka.apply_command(command, &self.get_stream_rules()));
-        if let Ok((_, Some(records))) = &result {
-            self.save_part(records, found_keys, store, observer)?;
-        }
+        let mut has_key_conflict = match &result {
+            Ok((_, Some(records))) => self.save_part(records, found_keys, store, observer)?,
+            _ => false,
+        };
+        // A retry must receive the same result.
+        let saved_batch = part.and_then(|(stream, header)| {
+            self.kafka.streams.get_mut(&stream.app)?.find_saved_batch(stream, &header)
+        });
+        has_key_conflict = saved_batch.is_some_and(|batch| {
+            batch.has_key_conflict |= has_key_conflict;
+            batch.has_key_conflict
+        });
         let is_at_quota = self.active_version >= FormatVersion::V3
             && app.is_some_and(|app| self.find_workload_refusal(app).is_some());
         let result = result.map(|(mut response, _)| {
             match &mut response {
+                KafkaResponse::Done if has_key_conflict => response = KafkaResponse::KeyConflict,
                 KafkaResponse::Done if is_at_quota => response = KafkaResponse::DoneAtQuota,
                 KafkaResponse::Stream(report) => report.is_at_quota = is_at_quota,
                 _ => {}
@@ -67,19 +81,21 @@ impl ShardState {
         Ok(())
     }
 
-    /// Kafka has no result for a single record, so a part can exceed the workload quota, and a key
-    /// conflict becomes a warning.
+    /// Kafka has no result for a single record, so a part can exceed the workload quota. Returns
+    /// whether a record had a key conflict, which also becomes a warning.
     fn save_part(
         &mut self,
         records: &AppendBatch,
         found_keys: &FoundKeys,
         store: &mut GroupStore,
         observer: &mut impl ApplyObserver,
-    ) -> Result<(), StorageError> {
+    ) -> Result<bool, StorageError> {
         let limit = self.workload_limit.take();
         let outcomes = self.apply_records(records, None, found_keys, store, observer)?;
         self.workload_limit = limit;
-        if outcomes.iter().any(|outcome| matches!(outcome, AppendOutcome::KeyConflict { .. })) {
+        let has_key_conflict =
+            outcomes.iter().any(|outcome| matches!(outcome, AppendOutcome::KeyConflict { .. }));
+        if has_key_conflict {
             for (record, outcome) in records.iter().flatten().zip(outcomes) {
                 if let AppendOutcome::KeyConflict { offset } = outcome {
                     let conflict = KeyConflict { key: record.key.to_owned(), offset };
@@ -88,7 +104,7 @@ impl ShardState {
                 }
             }
         }
-        Ok(())
+        Ok(has_key_conflict)
     }
 
     /// From format version 3, the gateway checks a whole batch before it sends a part.

@@ -60,9 +60,9 @@ impl KafkaState {
                 self.last_producer_id = self.last_producer_id.create_successor(shard, time);
                 KafkaResponse::ProducerId(self.last_producer_id)
             }
-            KafkaCommand::ResumeStream { stream, epoch } => {
+            KafkaCommand::ResumeStream { stream, epoch, pipeline_id } => {
                 let streams = self.streams.entry(stream.app).or_default();
-                KafkaResponse::Stream(streams.resume_stream(stream, epoch, rules)?)
+                KafkaResponse::Stream(streams.resume_stream(stream, (epoch, pipeline_id), rules)?)
             }
             KafkaCommand::SealStream { stream, epoch } => {
                 let streams = self.streams.entry(stream.app).or_default();

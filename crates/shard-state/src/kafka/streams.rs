@@ -10,6 +10,7 @@ use tailfold_protocol::{
     Error, Timestamp,
     kafka::{
         StreamId,
+        history::SavedBatch,
         sequences::{MIN_STREAM_LIFETIME, PartHeader, PartVerdict, StreamReport, StreamState},
     },
     version::{FormatVersion, since_v3},
@@ -19,8 +20,8 @@ use tailfold_protocol::{
 const DAY: Duration = Duration::from_hours(24);
 /// The limit of format version 2.
 const DEFAULT_MAX_STREAM_COUNT: usize = 32_768;
-/// An entry with one part, and its share of the tree's unused capacity.
-const STREAM_BYTES: usize = 256;
+/// An entry with one part and a full history, and its share of the tree's unused capacity.
+const STREAM_BYTES: usize = 896;
 
 /// The values of the shard on which a change to its streams depends.
 #[derive(Clone, Copy)]
@@ -75,10 +76,12 @@ impl Streams {
     pub fn resume_stream(
         &mut self,
         id: StreamId,
-        epoch: i16,
+        (epoch, pipeline_id): (i16, Option<u64>),
         rules: &StreamRules,
     ) -> Result<StreamReport, Error> {
-        if epoch > 0 {
+        if let Some(pipeline_id) = pipeline_id {
+            self.open_stream(id, rules)?.state.register_pipeline(epoch, pipeline_id);
+        } else if epoch > 0 {
             self.open_stream(id, rules)?.state.raise_epoch(epoch);
         } else if rules.version >= FormatVersion::V3 {
             // A refusal of the first part would come after other shards had saved theirs.
@@ -126,6 +129,19 @@ impl Streams {
         stream.last_active_at = rules.time;
         stream.has_received_part = rules.version >= FormatVersion::V3;
         stream.state.accept_part(header)
+    }
+
+    /// Returns the history's entry for the batch of an accepted part.
+    pub fn find_saved_batch(
+        &mut self,
+        id: StreamId,
+        header: &PartHeader,
+    ) -> Option<&mut SavedBatch> {
+        self.by_id
+            .get_mut(&id)?
+            .state
+            .history
+            .find_batch(header.epoch, header.evidence?.whole_batch)
     }
 
     /// Returns the state of a stream that cannot have expired by `time`.
@@ -199,7 +215,7 @@ mod tests {
         let mut streams = Streams::default();
         for id in 0..count {
             let rules = build_rules(Duration::from_secs(id));
-            streams.resume_stream(build_id(id as i64), 1, &rules).unwrap();
+            streams.resume_stream(build_id(id as i64), (1, None), &rules).unwrap();
         }
         streams
     }
@@ -226,6 +242,7 @@ mod tests {
             complete_end: 0,
             start: 0,
             expired_through: None,
+            evidence: None,
         };
         assert_eq!(streams.accept_part(build_id(0), &header, &rules), Ok(PartVerdict::Save));
         let rules = build_rules(HORIZON);
@@ -237,12 +254,12 @@ mod tests {
     fn a_full_table_refuses_new_streams_until_it_can_evict_the_oldest() {
         let (mut streams, rules) = (build_streams(4), build_rules(MIN_STREAM_LIFETIME / 2));
         streams.expire_streams(&rules);
-        assert!(streams.resume_stream(build_id(0), 2, &rules).is_ok());
-        assert!(streams.resume_stream(build_id(4), 0, &rules).is_err());
+        assert!(streams.resume_stream(build_id(0), (2, None), &rules).is_ok());
+        assert!(streams.resume_stream(build_id(4), (0, None), &rules).is_err());
         let rules = build_rules(DAY);
         streams.expire_streams(&rules);
         assert_eq!(Vec::from_iter(streams.by_id.keys().copied()), [2, 3].map(build_id));
-        let report = streams.resume_stream(build_id(4), 0, &rules).unwrap();
+        let report = streams.resume_stream(build_id(4), (0, None), &rules).unwrap();
         assert_eq!(report.evicted_through, Some(build_rules(Duration::from_secs(1)).time));
     }
 }

@@ -93,6 +93,9 @@ struct Producer {
     suspended_time: Duration,
     pending_record_count: usize,
     last_error: String,
+    /// Whether it has renumbered a record that can be saved and has no idempotency key.
+    may_fail: bool,
+    has_failed: bool,
 }
 
 impl Producer {
@@ -156,6 +159,8 @@ impl Application {
             suspended_time: Duration::ZERO,
             pending_record_count: 0,
             last_error: String::new(),
+            may_fail: false,
+            has_failed: false,
         }
     }
 
@@ -180,6 +185,11 @@ impl Application {
                 self.push_batch(&mut producer, 1, true);
             }
             self.exchange_batches(&mut producer)?;
+            if producer.has_failed {
+                self.context.count_event("stopped producers");
+                self.ledger.lock().pending_work.remove(&self.index);
+                return Ok(());
+            }
             sleep(POLL_INTERVAL).await;
             if is_due {
                 self.inject_faults(&mut producer).await?;
@@ -260,7 +270,6 @@ impl Application {
                 created_at,
                 skipped_time,
                 is_acknowledged: false,
-                gateway_mask: 0,
                 had_unknown_outcome: false,
                 may_repeat: false,
             };
@@ -293,7 +302,7 @@ impl Application {
                 && producer.transport.prepare_send()
                 && let Some(attempt) = producer.rules.take_attempt(topic, now)
             {
-                self.record_transmission(&attempt.records, producer.transport.leader);
+                self.record_transmission(&attempt.records);
                 let request = build_request(&self.ledger.lock(), &attempt);
                 producer.transport.send_attempt(attempt, request);
             }
@@ -310,13 +319,12 @@ impl Application {
         Ok(())
     }
 
-    fn record_transmission(&self, ids: &[RecordId], gateway_index: usize) {
+    fn record_transmission(&self, ids: &[RecordId]) {
         let skipped_time = self.context.lock_state().skipped_time;
         let lifetime = self.context.client.get_cluster_map().retention.audit_horizon.max(DAY);
         for id in ids {
             let record = &mut self.ledger.lock().records[*id];
             let age = skipped_time - record.skipped_time + 10 * MINUTE;
-            record.gateway_mask |= 1 << gateway_index;
             record.may_repeat |= record.had_unknown_outcome && age >= lifetime;
         }
     }
@@ -350,9 +358,9 @@ impl Application {
         tracing::debug!(self.index, ?report, "Kafka delivery report");
         let records = &mut self.ledger.lock().records;
         let can_expire_keys = self.options.suspend_probability > 0.0;
-        let allow_repetition = |record: &mut Record| {
-            let has_key = record.kind == RecordKind::WithIdempotencyKey && !can_expire_keys;
-            record.may_repeat |= record.had_unknown_outcome && !has_key;
+        let mut record_renumbering = |record: &mut Record| match record.kind {
+            RecordKind::Plain => producer.may_fail |= record.had_unknown_outcome,
+            _ => record.may_repeat |= record.had_unknown_outcome && can_expire_keys,
         };
         match report {
             Report::Acknowledged(ids) => {
@@ -366,19 +374,15 @@ impl Application {
                 producer.pending_record_count -= ids.len();
             }
             Report::RenumberedAfterTimeout(ids) => {
-                ids.into_iter().for_each(|id| allow_repetition(&mut records[id]));
+                ids.into_iter().for_each(|id| record_renumbering(&mut records[id]));
             }
             Report::RenumberedAfterError { records: ids, causes } => {
-                let Record { topic, gateway_mask, .. } = records[ids[0]];
-                // A gateway that received every transmission of both must have withheld the error.
-                let is_unrecognizable = |cause: &Record| {
-                    cause.topic != topic && (cause.gateway_mask | gateway_mask).count_ones() > 1
-                };
-                let has_two_connections = self.options.leader_change_probability > 0.0;
-                if has_two_connections && causes.iter().any(|id| is_unrecognizable(&records[*id])) {
-                    ids.into_iter().for_each(|id| allow_repetition(&mut records[id]));
+                // A gateway must withhold an error while its own topic has such a record.
+                if causes.iter().any(|id| records[*id].topic != records[ids[0]].topic) {
+                    ids.into_iter().for_each(|id| record_renumbering(&mut records[id]));
                 }
             }
+            Report::Fatal(_) if producer.may_fail => producer.has_failed = true,
             Report::Fatal(cause) => {
                 fail!(Liveness, "Kafka producer {} failed: {cause}", self.index)
             }

@@ -35,8 +35,6 @@ pub struct Record {
     /// The sum of the clocks' jumps at its creation.
     pub skipped_time: Duration,
     pub is_acknowledged: bool,
-    /// Has a bit for the index of each gateway to which it was sent.
-    pub gateway_mask: u8,
     /// Whether a transmission ended without telling the producer that nothing was saved.
     pub had_unknown_outcome: bool,
     /// Whether it met one of the cases in which no broker can recognize a retry.
@@ -102,7 +100,7 @@ impl Ledger {
             }
         }
         for (id, record) in self.records.iter().enumerate() {
-            let is_required = record.can_be_saved() || record.kind == RecordKind::Invalid;
+            let is_required = !matches!(record.kind, RecordKind::Resend(_));
             ensure!(
                 is_saved[id] || !(record.is_acknowledged && is_required),
                 Durability,

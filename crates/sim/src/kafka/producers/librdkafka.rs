@@ -1,7 +1,7 @@
 //! The rules of librdkafka's producer: `rd_kafka_handle_Produce_error` and the functions around it.
 //! The model omits transactions and `enable.gapless.guarantee`.
 
-use std::collections::VecDeque;
+use std::{collections::VecDeque, time::Duration};
 
 use kafka_protocol::ResponseError;
 use tailfold_kafka::records::ProducerSequence;
@@ -12,12 +12,17 @@ use super::{
     rules::{Attempt, ProducerRules, RETRY_BACKOFF, Report},
 };
 
+/// The default `retry.backoff.max.ms`.
+const MAX_RETRY_BACKOFF: Duration = Duration::from_secs(1);
+
 struct Batch {
     records: Vec<RecordId>,
     deadline: Instant,
     /// Assigned at the first transmission in an epoch.
     sequence: Option<i32>,
     is_in_flight: bool,
+    /// The delay after its next failure.
+    backoff: Duration,
 }
 
 #[derive(Default)]
@@ -67,7 +72,13 @@ impl LibrdkafkaProducer {
 
 impl ProducerRules for LibrdkafkaProducer {
     fn push_batch(&mut self, topic: usize, records: Vec<RecordId>, deadline: Instant) {
-        let batch = Batch { records, deadline, sequence: None, is_in_flight: false };
+        let batch = Batch {
+            records,
+            deadline,
+            sequence: None,
+            is_in_flight: false,
+            backoff: RETRY_BACKOFF,
+        };
         self.partitions[topic].batches.push_back(batch);
     }
 
@@ -146,7 +157,10 @@ impl ProducerRules for LibrdkafkaProducer {
                 | ResponseError::RequestTimedOut
                 | ResponseError::UnknownTopicOrPartition
                 | ResponseError::KafkaStorageError,
-            ) => partition.drained_at = Some(now + RETRY_BACKOFF),
+            ) => {
+                partition.drained_at = partition.drained_at.max(Some(now + batch.backoff));
+                batch.backoff = (2 * batch.backoff).min(MAX_RETRY_BACKOFF);
+            }
             Err(_) => {
                 let batch = partition.batches.remove(index).expect("it was found");
                 reports.push(Report::Failed(batch.records));

@@ -4,10 +4,9 @@
 //! They move between gateways, lose connections, restart under new producer ids, and stay suspended
 //! with batches in flight while the clocks pass the lifetime of their state.
 //!
-//! A record may be saved twice only where no broker can recognize the retry. Either librdkafka has
-//! renumbered it, after another record's delivery timeout or after another topic's error while it
-//! is connected to both gateways; an idempotency key must withstand that. Or the retry comes after
-//! the horizon.
+//! A record may be saved twice only if its retry comes after the horizon, or after its idempotency
+//! key has expired. librdkafka may fail only once it has renumbered a record without such a key and
+//! with an unknown outcome, after a delivery timeout or another topic's error.
 
 mod application;
 mod java;

@@ -5,6 +5,7 @@ pub(super) mod consumers;
 mod groups;
 mod partial_batches;
 mod producers;
+mod repetitions;
 mod restore;
 mod stale_commits;
 pub(super) mod support;

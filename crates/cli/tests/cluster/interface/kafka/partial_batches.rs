@@ -1,5 +1,7 @@
 //! A batch for several shards, of which one is at its workload quota or has full disks.
 
+use std::time::Duration;
+
 use kafka_protocol::ResponseError::RequestTimedOut;
 use tailfold_bench::{
     cluster::{CLIENT_TIMEOUT, DiskFault, ManagedCluster, deploy_module},
@@ -8,6 +10,7 @@ use tailfold_bench::{
 use tailfold_client::{AppendError, Client};
 use tailfold_kafka::records::BatchWriter;
 use tailfold_protocol::{AppId, Error, GroupId, records::AppendRecord};
+use tokio::time::timeout;
 
 use super::support::{KEY_COUNT, Peer, build_batch};
 use crate::{
@@ -71,11 +74,26 @@ async fn a_batch_that_is_renumbered_while_a_shard_is_full_is_saved_once() -> any
         for node in &full_nodes {
             cluster.set_disk_fault(*node, DiskFault { available_bytes, ..Default::default() })?;
         }
+        // One full disk suffices for a refusal only until that node has transferred its leadership.
+        for node in &full_nodes {
+            wait_until("the node has measured its disk", async || {
+                client.fetch_log_node_status(*node).await.is_ok_and(|status| {
+                    status
+                        .lanes
+                        .iter()
+                        .all(|lane| (lane.available_disk_bytes == 0) == expected.is_err())
+                })
+            })
+            .await?;
+        }
         let probe = AppendRecord { app, key: "probe", idempotency_key: b"", data: b"" };
         wait_until("the shard has measured its disks", async || {
-            let result = client.append(&probe).await;
-            matches!(result, Err(AppendError::NotSaved(Error::DiskFull { .. })))
-                == expected.is_err()
+            // A probe that is admitted before the leader knows waits for space, and blocks its session.
+            let client = cluster.get_access().connect_client(1, CLIENT_TIMEOUT).await.unwrap();
+            timeout(Duration::from_secs(1), client.append(&probe)).await.is_ok_and(|result| {
+                matches!(result, Err(AppendError::NotSaved(Error::DiskFull { .. })))
+                    == expected.is_err()
+            })
         })
         .await?;
         let batch = build_batch("a").finish_batch(get_sequence(epoch, 0));

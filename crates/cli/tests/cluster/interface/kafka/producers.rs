@@ -180,8 +180,8 @@ async fn an_idempotency_key_is_saved_once_and_its_conflict_is_reported() {
         ("a", "p1", true, Ok(()), 1),
         ("a", "p1", true, Ok(()), 1),
         ("a", "\"p1\"", false, Ok(()), 1),
-        ("conflict", "p1", true, Ok(()), 1),
-        ("conflict", "p1", false, Ok(()), 1),
+        ("conflict", "p1", true, Err(InvalidRecord), 1),
+        ("conflict", "p1", false, Err(InvalidRecord), 1),
         ("a", "", true, Err(InvalidRecord), 1),
         ("a", &"p".repeat(1000), true, Err(InvalidRecord), 1),
         ("a", "p2", true, Ok(()), 2),
@@ -191,8 +191,8 @@ async fn an_idempotency_key_is_saved_once_and_its_conflict_is_reported() {
         assert_eq!(peer.produce_batch("echo", batch).await, expected, "header={header}");
         assert_input_count(&fixture, input_count).await;
     }
-    let text = format!("{} acknowledged Kafka records of echo were not saved", 2 * KEY_COUNT);
-    let is_reported = async || has_warning(&fixture, &text).await;
+    let text = "Kafka records of echo were not saved in 2 attempts";
+    let is_reported = async || has_warning(&fixture, text).await;
     wait_until("the status has the conflicts", is_reported).await.unwrap();
 }
 

@@ -1,0 +1,176 @@
+//! Producers that reuse a sequence or an idempotency key, or resend records under new sequences.
+
+use kafka_protocol::{
+    ResponseError::{self, *},
+    messages::ProduceRequest,
+};
+use tailfold_bench::kafka_client::build_produce_request;
+use tailfold_kafka::records::{BatchWriter, IDEMPOTENCY_KEY_HEADER, ProducerSequence};
+
+use super::support::{KEY_COUNT, Peer, assert_input_count, build_batch, parse_code};
+use crate::interface::fixture::Fixture;
+
+const TIMESTAMP_MS: i64 = 1_700_000_000_000;
+
+/// Has `value` for each of the keys `m{index}`.
+fn build_timestamped_batch(
+    indexes: impl IntoIterator<Item = usize>,
+    (value, timestamp_ms): (&str, i64),
+    idempotency_key: Option<&str>,
+) -> BatchWriter {
+    let header = idempotency_key.map(|key| (IDEMPOTENCY_KEY_HEADER, key.as_bytes()));
+    let mut batch = BatchWriter::new(0, 0);
+    batch.set_timestamp(timestamp_ms);
+    for (offset, index) in (0..).zip(indexes) {
+        let key = format!("m{index}");
+        batch.push_record(offset, key.as_bytes(), Some(value.as_bytes()), header.as_slice());
+    }
+    batch
+}
+
+/// Retries once, because a new connection withholds its first definitive error.
+async fn deliver_batch(peer: &mut Peer, batch: Vec<u8>) -> Result<(), ResponseError> {
+    match peer.produce_batch("echo", batch.clone()).await {
+        Err(RequestTimedOut) => peer.produce_batch("echo", batch).await,
+        result => result,
+    }
+}
+
+async fn count_inputs(fixture: &Fixture, index: usize) -> usize {
+    fixture.get(&format!("/v1/apps/echo/workloads/m{index}/inputs")).await.parse_lines().len()
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn only_an_equal_batch_is_acknowledged_under_an_earlier_sequence() {
+    const BATCH_COUNT: usize = 12;
+    let fixture = Fixture::start().await;
+    let peer = &mut Peer::connect(&fixture).await;
+    let get_sequence = peer.create_producer().await;
+    let encode_batch = |value: &str, index| build_batch(value).finish_batch(get_sequence(0, index));
+    for index in 0..BATCH_COUNT {
+        assert_eq!(peer.produce_batch("echo", encode_batch("saved", index)).await, Ok(()));
+    }
+    for index in 0..BATCH_COUNT {
+        let result = deliver_batch(peer, encode_batch("other", index)).await;
+        assert_eq!(result, Err(OutOfOrderSequenceNumber), "index={index}");
+    }
+    // The second batch of a retry is compared too.
+    for (value, index, expected) in
+        [("saved", 7, Ok(())), ("other", 8, Err(OutOfOrderSequenceNumber)), ("saved", 8, Ok(()))]
+    {
+        assert_eq!(deliver_batch(peer, encode_batch(value, index)).await, expected);
+    }
+    assert_input_count(&fixture, BATCH_COUNT).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_delayed_batch_is_not_saved_after_its_sequence_was_reused() {
+    let fixture = Fixture::start().await;
+    let mut peers = [Peer::connect(&fixture).await, Peer::connect(&fixture).await];
+    let get_sequence = peers[0].create_producer().await;
+    let encode_batch = |key_index, index| {
+        build_timestamped_batch([key_index; KEY_COUNT], ("a", TIMESTAMP_MS), None)
+            .finish_batch(get_sequence(0, index))
+    };
+    // Most of these keys are in another shard than `m0`.
+    for key_index in 1..5 {
+        let index = 2 * (key_index - 1);
+        assert_eq!(deliver_batch(&mut peers[0], encode_batch(0, index)).await, Ok(()));
+        assert_eq!(deliver_batch(&mut peers[1], encode_batch(0, index + 1)).await, Ok(()));
+        let delayed = encode_batch(key_index, index + 1);
+        assert_eq!(deliver_batch(&mut peers[0], delayed).await, Err(OutOfOrderSequenceNumber));
+        assert_eq!(count_inputs(&fixture, key_index).await, 0);
+        peers[0] = Peer::connect(&fixture).await;
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_new_epoch_that_repeats_an_unacknowledged_record_fails() {
+    let fixture = Fixture::start().await;
+    let peer = &mut Peer::connect(&fixture).await;
+    let get_sequence = peer.create_producer().await;
+    let encode_batch = |indexes, timestamp_ms, epoch| {
+        build_timestamped_batch(indexes, ("a", timestamp_ms), None)
+            .finish_batch(get_sequence(epoch, 0))
+    };
+    assert_eq!(deliver_batch(peer, encode_batch(0..KEY_COUNT, TIMESTAMP_MS, 0)).await, Ok(()));
+
+    // The producer has lost that acknowledgement, and its oldest records time out.
+    let peer = &mut Peer::connect(&fixture).await;
+    for (epoch, first_index, expected) in
+        [(1, KEY_COUNT - 1, OutOfOrderSequenceNumber), (2, 0, ProducerFenced)]
+    {
+        let batch = encode_batch(first_index..KEY_COUNT, TIMESTAMP_MS, epoch);
+        assert_eq!(deliver_batch(peer, batch).await, Err(expected));
+    }
+    assert_input_count(&fixture, 1).await;
+
+    // Neither another timestamp nor an acknowledged record is a repetition.
+    for epoch in [3, 4] {
+        let batch = encode_batch(0..KEY_COUNT, TIMESTAMP_MS + 1, epoch);
+        assert_eq!(peer.produce_batch("echo", batch).await, Ok(()));
+    }
+    assert_input_count(&fixture, 3).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_renumbered_record_with_an_idempotency_key_is_acknowledged() {
+    let fixture = Fixture::start().await;
+    let get_sequence = Peer::connect(&fixture).await.create_producer().await;
+    for epoch in 0..2 {
+        let batch = build_timestamped_batch(0..KEY_COUNT, ("a", TIMESTAMP_MS), Some("p1"));
+        let peer = &mut Peer::connect(&fixture).await;
+        assert_eq!(deliver_batch(peer, batch.finish_batch(get_sequence(epoch, 0))).await, Ok(()));
+    }
+    assert_input_count(&fixture, 1).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_key_conflict_within_a_batch_or_a_pipeline_is_never_acknowledged() {
+    let fixture = Fixture::start().await;
+    let peer = &mut Peer::connect(&fixture).await;
+    let mut batch = build_timestamped_batch(0..KEY_COUNT, ("a", TIMESTAMP_MS), Some("p0"));
+    batch.push_record(KEY_COUNT as i64, b"m0", Some(b"b"), &[(IDEMPOTENCY_KEY_HEADER, b"p0")]);
+    let batch = batch.finish_batch(peer.create_producer().await(0, 0));
+    assert_eq!(deliver_batch(peer, batch).await, Err(InvalidRecord));
+    assert_input_count(&fixture, 0).await;
+
+    // The second batch's lookup races with the first batch's commit.
+    for round in 1..=10 {
+        let (get_sequence, key) = (peer.create_producer().await, format!("p{round}"));
+        let batches = [(0, "a"), (1, "b")].map(|(index, value)| {
+            build_timestamped_batch(0..KEY_COUNT, (value, TIMESTAMP_MS), Some(&key))
+                .finish_batch(get_sequence(0, index))
+        });
+        for batch in &batches {
+            peer.0.send_request(&build_produce_request("echo", batch.clone())).await.unwrap();
+        }
+        let mut results = Vec::new();
+        for _ in &batches {
+            let response = peer.0.receive_response::<ProduceRequest>().await.unwrap();
+            results.push(parse_code(response.responses[0].partition_responses[0].error_code));
+        }
+        assert!(matches!(results[..], [Ok(()), Err(InvalidRecord | UnknownServerError)]));
+        for (batch, expected) in batches.into_iter().zip(results) {
+            assert_eq!(deliver_batch(peer, batch).await, expected);
+        }
+    }
+    assert_input_count(&fixture, 10).await;
+}
+
+/// kafkajs sends this when a call fails while a later one is in flight to another gateway: it
+/// lowers its counter by one batch, and retries under the later call's sequence with a new
+/// timestamp. Two awaited calls with equal records send the same bytes, and need both saved.
+#[tokio::test(flavor = "multi_thread")]
+#[should_panic(expected = "the record is saved twice")]
+async fn a_retry_under_the_next_sequence_of_its_epoch_is_saved_once() {
+    let fixture = Fixture::start().await;
+    let sequence = Peer::connect(&fixture).await.create_producer().await(0, 0).unwrap();
+    for first_sequence in 0..2 {
+        let timestamp_ms = TIMESTAMP_MS + i64::from(first_sequence);
+        let batch = build_timestamped_batch([0], ("a", timestamp_ms), None)
+            .finish_batch(Some(ProducerSequence { first_sequence, ..sequence }));
+        let _ = deliver_batch(&mut Peer::connect(&fixture).await, batch).await;
+    }
+    assert!(count_inputs(&fixture, 0).await < 2, "the record is saved twice");
+}
