@@ -174,3 +174,17 @@ async fn a_retry_under_the_next_sequence_of_its_epoch_is_saved_once() {
     }
     assert!(count_inputs(&fixture, 0).await < 2, "the record is saved twice");
 }
+
+/// A started batch is exempt from the workload quota, so an extended one must not count as started.
+#[tokio::test(flavor = "multi_thread")]
+async fn a_retry_that_adds_records_after_a_full_segment_is_refused() {
+    let fixture = Fixture::start().await;
+    let peer = &mut Peer::connect(&fixture).await;
+    let (sequence, value) = (peer.create_producer().await(0, 0), "x".repeat(512 << 10));
+    let build_segment = || build_timestamped_batch([0], (&value, TIMESTAMP_MS), None);
+    assert_eq!(deliver_batch(peer, build_segment().finish_batch(sequence)).await, Ok(()));
+    let mut extended = build_segment();
+    extended.push_record(1, b"m1", None, &[]);
+    let result = deliver_batch(peer, extended.finish_batch(sequence)).await;
+    assert_eq!((result, count_inputs(&fixture, 1).await), (Err(OutOfOrderSequenceNumber), 0));
+}
