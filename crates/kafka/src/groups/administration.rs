@@ -19,7 +19,7 @@ use tailfold_protocol::{
 };
 
 use super::{
-    api::{GroupApi, report_result},
+    api::{GroupApi, covers_applications, report_result},
     membership::PROTOCOL_TYPE,
 };
 use crate::{
@@ -54,8 +54,10 @@ impl GroupApi<'_> {
                 .map_err(Refusal::map_transient(ResponseError::CoordinatorNotAvailable))
         };
         let result = list.await;
-        let is_listed =
-            |group: &GroupSummary| group.apps.iter().all(|app| caller.can_read_outputs(*app));
+        let is_listed = |group: &GroupSummary| {
+            group.apps.iter().all(|app| caller.can_read_outputs(*app))
+                && covers_applications(&caller.grant, &group.member_apps)
+        };
         let error_code = report_result(&result);
         let groups = result.into_iter().flatten().flatten().filter(is_listed).map(|group| {
             ListedGroup::default()

@@ -6,7 +6,7 @@ use kafka_protocol::{
 };
 use tailfold_protocol::{
     Error,
-    access::{Action, Scope},
+    access::{Action, Grant, Scope},
     kafka::{GroupKey, KafkaCommand, KafkaResponse},
 };
 use tokio::{sync::oneshot, time::Instant};
@@ -63,7 +63,7 @@ impl GroupApi<'_> {
     }
 
     /// Runs `operation` on the coordinator, if the token can read every application in which the
-    /// group has offsets, and returns what the operation's waiter receives.
+    /// group has offsets or members, and returns what the operation's waiter receives.
     pub(super) async fn wait_for_operation<T: Send + 'static>(
         self,
         name: &str,
@@ -74,7 +74,8 @@ impl GroupApi<'_> {
         let (grant, map) = (self.caller.grant.clone(), self.caller.get_map());
         let authorize_and_run = move |group: &mut Group, now| {
             if grant.app.is_none()
-                || group.list_applications().all(|app| can_read_outputs(&grant, &map, app))
+                || (group.list_applications().all(|app| can_read_outputs(&grant, &map, app))
+                    && covers_applications(&grant, &group.membership.list_applications()))
             {
                 operation(group, now, waiter);
             } else {
@@ -168,6 +169,11 @@ impl GroupApi<'_> {
                 .with_error_message(refusal.into_message()),
         }
     }
+}
+
+/// Compares names, because a member can subscribe to an application before it is deployed.
+pub(super) fn covers_applications(grant: &Grant, apps: &[String]) -> bool {
+    grant.app.as_ref().is_none_or(|own_app| apps.iter().all(|app| app == own_app))
 }
 
 /// Returns the `error_code` of a response.

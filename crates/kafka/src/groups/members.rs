@@ -16,9 +16,9 @@ use tailfold_fair_limit::FairPermit;
 use super::{
     api::{GroupApi, report_result},
     identity::create_member_id,
-    membership::{MemberSettings, PROTOCOL_TYPE},
+    membership::{MAX_APP_COUNT, MemberSettings, PROTOCOL_TYPE},
 };
-use crate::{access::Caller, error::Refusal};
+use crate::{OUTPUT_TOPIC_SUFFIX, access::Caller, error::Refusal};
 
 const SESSION_TIMEOUTS_MS: RangeInclusive<i32> = 1000..=30 * 60 * 1000;
 const MAX_PROTOCOL_COUNT: usize = 16;
@@ -75,13 +75,28 @@ fn parse_settings(
     let session_timeout = Duration::from_millis(timeout_ms as u64);
     let protocols = (request.protocols.iter())
         .map(|protocol| Ok((protocol.name.to_string(), retain_bytes(caller, &protocol.metadata)?)));
-    Ok(MemberSettings {
+    let settings = MemberSettings {
         client_id: client_id[..client_id.floor_char_boundary(MAX_NAME_BYTES)].to_owned(),
         session_timeout,
         rebalance_timeout: u64::try_from(request.rebalance_timeout_ms)
             .map_or(session_timeout, Duration::from_millis),
         protocols: protocols.collect::<Result<_, Refusal>>()?,
-    })
+        apps: Vec::new(),
+    };
+    Ok(MemberSettings { apps: list_consumed_apps(caller, &settings), ..settings })
+}
+
+/// A member of an unrestricted token counts for the empty name, which no application has, if its
+/// subscription names none.
+fn list_consumed_apps(caller: &Caller, settings: &MemberSettings) -> Vec<String> {
+    if let Some(app) = &caller.grant.app {
+        return vec![app.clone()];
+    }
+    let topics = settings.list_topics().into_iter().flatten();
+    let apps = topics.filter_map(|topic| topic.strip_suffix(OUTPUT_TOPIC_SUFFIX));
+    let apps = apps.filter(|app| app.len() <= MAX_NAME_BYTES).take(MAX_APP_COUNT);
+    let apps = Vec::from_iter(apps.map(str::to_owned));
+    if apps.is_empty() { vec![String::new()] } else { apps }
 }
 
 impl GroupApi<'_> {

@@ -26,6 +26,8 @@ use super::identity::parse_instance_id;
 use crate::records::FieldReader;
 
 pub(super) const PROTOCOL_TYPE: &str = "consumer";
+/// See [`GroupGeneration::member_apps`].
+pub(super) const MAX_APP_COUNT: usize = 2;
 const MAX_MEMBER_COUNT: usize = 1024;
 /// A group with larger assignments rebalances when its coordinator changes.
 const MAX_STORED_ASSIGNMENT_BYTES: usize = 64 << 10;
@@ -59,6 +61,8 @@ pub(super) struct MemberSettings {
     pub rebalance_timeout: Duration,
     /// The name and the subscription of each assignor, in order of preference.
     pub protocols: Vec<(String, Bytes)>,
+    /// Like [`GroupGeneration::member_apps`], for this member.
+    pub apps: Vec<String>,
 }
 
 impl MemberSettings {
@@ -67,7 +71,7 @@ impl MemberSettings {
     }
 
     /// Returns `None` if the subscription is unknown or malformed.
-    fn list_topics(&self) -> Option<BTreeSet<&str>> {
+    pub fn list_topics(&self) -> Option<BTreeSet<&str>> {
         let mut fields = FieldReader(&self.protocols.first()?.1);
         let (_version, topic_count) = (fields.read_i16()?, fields.read_i32()?);
         (0..topic_count).map(|_| fields.read_string()).collect()
@@ -142,9 +146,9 @@ impl Membership {
             let (client_id, assignment) = assignments.next().unwrap_or_default();
             let rebalance_timeout =
                 rebalance_timeouts.next().unwrap_or(DEFAULT_REBALANCE_TIMEOUT.max(session_timeout));
-            let protocols = Vec::new();
+            let (protocols, apps) = (Vec::new(), generation.member_apps.clone());
             let settings =
-                MemberSettings { client_id, session_timeout, rebalance_timeout, protocols };
+                MemberSettings { client_id, session_timeout, rebalance_timeout, protocols, apps };
             (id, Member { assignment, ..Member::new(settings, now, None) })
         });
         let (reserved_ids, unsaved_generation, replies) = Default::default();
@@ -176,7 +180,14 @@ impl Membership {
             members: self.members.keys().cloned().zip(session_timeouts).collect(),
             rebalance_timeouts: members().map(|member| member.settings.rebalance_timeout).collect(),
             assignments,
+            member_apps: self.list_applications(),
         });
+    }
+
+    /// Returns the value of [`GroupGeneration::member_apps`].
+    pub fn list_applications(&self) -> Vec<String> {
+        let apps = self.members.values().flat_map(|member| &member.settings.apps);
+        BTreeSet::from_iter(apps).into_iter().take(MAX_APP_COUNT).cloned().collect()
     }
 
     pub fn is_empty(&self) -> bool {
@@ -456,6 +467,7 @@ mod tests {
 
     fn create_settings(subscription: Bytes) -> MemberSettings {
         MemberSettings {
+            apps: Vec::new(),
             client_id: String::new(),
             session_timeout: SESSION_TIMEOUT,
             rebalance_timeout: REBALANCE_TIMEOUT,

@@ -173,6 +173,10 @@ pub struct GroupGeneration {
     /// With these, a new coordinator continues the generation without a rebalance.
     #[serde(default, with = "crate::version::since_v3")]
     pub assignments: Option<Assignments>,
+    /// The names of the applications that the members consume. Two stand for any larger number,
+    /// because a token covers one or all.
+    #[serde(default, with = "crate::version::since_v4")]
+    pub member_apps: Vec<String>,
 }
 
 /// The result of a completed rebalance.
@@ -206,6 +210,9 @@ pub struct GroupSummary {
     pub coordinator: NodeId,
     /// The applications in which the group has offsets.
     pub apps: Vec<AppId>,
+    /// See [`GroupGeneration::member_apps`].
+    #[serde(default, with = "crate::version::since_v4")]
+    pub member_apps: Vec<String>,
 }
 
 /// The position that [`KafkaQuery::LocateOutputs`] resolves.

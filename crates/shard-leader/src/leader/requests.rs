@@ -49,6 +49,12 @@ impl Leader {
                     {
                         owner.take_if(|_| state.active_version < FormatVersion::V3);
                     }
+                    if let KafkaCommand::UpdateGroup { update, .. } = &mut other
+                        && let Some(generation) = &mut update.generation
+                        && state.active_version < FormatVersion::V4
+                    {
+                        generation.member_apps.clear();
+                    }
                     check_group_growth(&self.isolation, state, &other)?;
                     self.proposals.push_kafka_command(other, requester)
                 }

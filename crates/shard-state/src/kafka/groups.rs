@@ -170,7 +170,13 @@ impl Groups {
         let summaries = groups.map(|(key, group)| {
             let mut apps: Vec<_> = group.offsets.keys().map(|(app, _)| *app).collect();
             apps.dedup();
-            GroupSummary { name: key.name.clone(), coordinator: group.coordinator, apps }
+            let member_apps = group.generation.member_apps.clone();
+            GroupSummary {
+                name: key.name.clone(),
+                coordinator: group.coordinator,
+                apps,
+                member_apps,
+            }
         });
         summaries.collect()
     }

@@ -4,15 +4,18 @@ use kafka_protocol::{
     ResponseError::{self, *},
     messages::{
         DescribeGroupsRequest, HeartbeatRequest, JoinGroupRequest, JoinGroupResponse,
-        SyncGroupRequest, join_group_request::JoinGroupRequestProtocol,
+        ListGroupsRequest, SyncGroupRequest, join_group_request::JoinGroupRequestProtocol,
         sync_group_request::SyncGroupRequestAssignment,
     },
     protocol::StrBytes,
 };
 use tailfold_protocol::Role;
 
-use super::support::{Peer, get_group_id, parse_code};
-use crate::{interface::fixture::Fixture, support::wait_until};
+use super::support::{Peer, create_token, get_group_id, parse_code};
+use crate::{
+    interface::fixture::{ECHO_MODULE, Fixture},
+    support::wait_until,
+};
 
 const LONG_TIMEOUT_MS: i32 = 120_000;
 
@@ -114,4 +117,31 @@ async fn offsets_and_members_survive_their_coordinator() {
         commit_and_rejoin(&fixture, &joined, 8)
     );
     assert_eq!(rejoined.generation_id, joined.generation_id + 1);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_group_without_offsets_is_closed_to_the_tokens_of_other_applications() {
+    let mut fixture = Fixture::start().await;
+    fixture.send("PUT /v1/apps/other", ECHO_MODULE).await.parse_json();
+    let own_token = create_token(&fixture, "a --role consumer --app echo").await;
+    let other_token = create_token(&fixture, "b --role consumer --app other").await;
+    let member = &mut Peer::connect_with_token(&fixture, &own_token).await.unwrap();
+    join_group(member, StrBytes::default(), LONG_TIMEOUT_MS).await;
+    for is_restarted in [false, true] {
+        if is_restarted {
+            let gateway = fixture.cluster.list_nodes(Role::Gateway)[0];
+            fixture.cluster.kill_node(gateway).unwrap();
+            fixture.cluster.start_node(gateway, &[]).unwrap();
+            fixture.cluster.wait_until_serving().unwrap();
+        }
+        for (token, expected) in
+            [(&other_token, (0, Err(GroupAuthorizationFailed))), (&own_token, (1, Ok(())))]
+        {
+            let peer = &mut Peer::connect_with_token(&fixture, token).await.unwrap();
+            let group_count = peer.send_request(ListGroupsRequest::default()).await.groups.len();
+            let request = DescribeGroupsRequest::default().with_groups(vec![get_group_id()]);
+            let result = parse_code(peer.send_request(request).await.groups[0].error_code);
+            assert_eq!((group_count, result), expected, "is_restarted={is_restarted}");
+        }
+    }
 }
