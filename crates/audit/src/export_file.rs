@@ -9,7 +9,7 @@ use std::io::{self, Read, Write};
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use tailfold_protocol::{
-    Digest,
+    Digest, Error,
     codec::{decode_stored, encode_oldest_into, encode_stored},
     deployment::{Boundary, Deployment},
     pause::Skip,
@@ -20,7 +20,9 @@ use tailfold_protocol::{
 use crate::{AuditError, span::Span};
 
 const MAGIC: &[u8; 15] = b"tailfold export";
-const MAX_FRAME_BYTES: usize = 32 << 20;
+/// Limits a frame before and after compression. A span holds the outputs of all timers before an
+/// input, so only the length field bounds it.
+const MAX_FRAME_BYTES: usize = u32::MAX as usize;
 const COMPRESSION_LEVEL: i32 = 3;
 
 /// A file has `Header`, `Module`s, `Chunk`s, `Span`s and `End`, in that order.
@@ -79,7 +81,11 @@ impl<W: Write> FrameWriter<W> {
     }
 
     fn write_frame(&mut self, frame: &Frame) -> io::Result<()> {
-        let compressed = zstd::bulk::compress(&encode_stored(frame), COMPRESSION_LEVEL)?;
+        let content = encode_stored(frame);
+        let compressed = zstd::bulk::compress(&content, COMPRESSION_LEVEL)?;
+        let size_bytes = content.len().max(compressed.len());
+        Error::check_size("a frame of the export", size_bytes, MAX_FRAME_BYTES)
+            .map_err(io::Error::other)?;
         self.write_bytes(&(compressed.len() as u32).to_le_bytes())?;
         self.write_bytes(&compressed)?;
         self.write_bytes(self.hasher.finalize().as_bytes())?;
@@ -129,16 +135,13 @@ impl<R: Read> FrameReader<R> {
         };
         let length =
             u32::from_le_bytes(self.read_bytes(4)?.try_into().expect("4 bytes were read")) as usize;
-        if length > MAX_FRAME_BYTES {
-            return Err(create_error(format!(
-                "was altered: size_bytes={length}, limit_bytes={MAX_FRAME_BYTES}"
-            )));
-        }
         let compressed = self.read_bytes(length)?;
         if self.hasher.finalize() != self.read_bytes(blake3::OUT_LEN)?[..] {
             return Err(create_error("was altered: its checksum does not match".into()));
         }
-        let content = zstd::bulk::decompress(&compressed, MAX_FRAME_BYTES)
+        let mut content = Vec::new();
+        zstd::Decoder::with_buffer(&compressed[..])
+            .and_then(|decoder| decoder.take(MAX_FRAME_BYTES as u64).read_to_end(&mut content))
             .map_err(|error| create_error(format!("is malformed: {error}")))?;
         let frame =
             decode_stored(&content).map_err(|error| create_error(format!("has a {error}")))?;

@@ -6,7 +6,8 @@ use tailfold_protocol::{
     DeploymentId, Digest, InputOffset, OutputOffset, Timestamp,
     codec::{decode_stored, decode_value, encode_stored},
     deployment::GuestLimits,
-    records::{InputBatch, InputRecord, OutputBatch, OutputRecord},
+    effect::TimerId,
+    records::{InputBatch, InputRecord, OutputBatch, OutputBody, OutputRecord},
     step::StepOutput,
 };
 use tailfold_runtime::RuntimeConfig;
@@ -105,6 +106,27 @@ fn reports_an_edit_whose_checksums_were_recomputed() {
         let error = verify_export(&RUNTIME, &build_export(edit_span)[..]).unwrap_err().to_string();
         assert!(error.contains(expected), "{error}");
     }
+}
+
+#[test]
+fn reads_a_span_with_the_outputs_of_many_timers() {
+    // Incompressible, so that both sizes of the frame are large.
+    let (mut data, mut outputs) = (vec![0; 33 << 20], OutputBatch::default());
+    blake3::Hasher::new().finalize_xof().fill(&mut data);
+    for (index, output) in (0..).zip(data.chunks(256)) {
+        outputs.push(&OutputRecord {
+            offset: OutputOffset(index),
+            input_offset: InputOffset(0),
+            timer_id: Some(TimerId(index)),
+            chain_check: None,
+            body: OutputBody::Data(output),
+        });
+    }
+    let file = build_export(|span| span.outputs = Some(outputs.clone()));
+    let mut reader = FrameReader::new(&file[..]).unwrap();
+    let last_frame = (0..4).map(|_| reader.read_frame().unwrap()).last();
+    let Some(Frame::Span(span)) = last_frame else { panic!("the fourth frame is the span") };
+    assert!(span.outputs.unwrap().0 == outputs.0);
 }
 
 #[test]
