@@ -1,8 +1,8 @@
 //! Reads records from a file or stdin, in constant memory.
 //!
 //! In line formats, LF and CRLF end a line, blank lines are skipped, and a byte order mark is not
-//! part of the first record. No other byte changes. Input that would be split at the wrong points
-//! (CR line endings, UTF-16, compressed data or indented JSON) is refused.
+//! part of a record. No other byte changes. Input that would be split at the wrong points
+//! (CR line endings, UTF-16, binary or compressed data or indented JSON) is refused.
 
 use std::{
     fs::File,
@@ -11,9 +11,10 @@ use std::{
     path::Path,
 };
 
-use anyhow::{Context, bail, ensure};
+use anyhow::{Context, ensure};
 use base64::prelude::*;
-use tailfold_protocol::limits::MAX_RECORD_BYTES;
+use serde::de::IgnoredAny;
+use tailfold_protocol::{limits::MAX_RECORD_BYTES, text::strip_byte_order_mark};
 
 /// Leaves room for a record of the maximum size in base64 or as an escaped JSON string.
 const MAX_LINE_BYTES: usize = 8 * MAX_RECORD_BYTES;
@@ -172,33 +173,55 @@ impl RecordReader {
                 "the record is too large: limit_bytes={MAX_RECORD_BYTES}"
             );
             self.position_bytes += size_bytes as u64;
-            if self.line_number == 1 {
-                match self.line.as_slice() {
-                    [0xef, 0xbb, 0xbf, ..] => drop(self.line.drain(..3)),
-                    [0xff, 0xfe, ..] | [0xfe, 0xff, ..] => {
-                        bail!("the input is UTF-16; save it as UTF-8")
-                    }
-                    [0x1f, 0x8b, 8, ..] | [0x28, 0xb5, 0x2f, 0xfd, ..] | [b'P', b'K', 3, 4, ..] => {
-                        bail!("the input is compressed; decompress it first")
-                    }
-                    _ => {}
-                }
-            }
-            self.line.pop_if(|byte| *byte == b'\n');
-            self.line.pop_if(|byte| *byte == b'\r');
             ensure!(
-                !self.line.trim_ascii().contains(&b'\r'),
-                "the line contains a carriage return; end lines with LF or CRLF, or pass --format raw or base64"
+                self.line_number > 1 || !is_compressed(&self.line),
+                "the input is compressed; decompress it first"
+            );
+            // Each of several concatenated files can start with a mark.
+            self.line.drain(..self.line.len() - strip_byte_order_mark(&self.line).len());
+            ensure!(
+                !matches!(self.line[..], [0xff, 0xfe, ..] | [0xfe, 0xff, ..])
+                    && !self.line.contains(&0),
+                "the input is UTF-16 or binary; save it as UTF-8, or pass --format raw or base64"
             );
             ensure!(
-                self.line_number > 1 || !matches!(self.line.trim_ascii(), b"{" | b"["),
+                !starts_multiline_json(&self.line),
                 "the input is JSON on several lines; put each record on one line (`jq -c`), or pass --format raw for \
                  a single record"
             );
+            self.line.pop_if(|byte| *byte == b'\n');
+            self.line.pop_if(|byte| *byte == b'\r');
             if !self.line.trim_ascii().is_empty() {
+                ensure!(
+                    !self.line.contains(&b'\r'),
+                    "the line contains a carriage return; end lines with LF or CRLF, or pass --format raw or base64"
+                );
                 return Ok(true);
             }
         }
+    }
+}
+
+/// Recognizes gzip, Zstandard, ZIP, xz and bzip2.
+fn is_compressed(first_line: &[u8]) -> bool {
+    matches!(
+        first_line,
+        [0x1f, 0x8b, 8, ..]
+            | [0x28, 0xb5, 0x2f, 0xfd, ..]
+            | [b'P', b'K', 3, 4, ..]
+            | [0xfd, b'7', b'z', b'X', b'Z', ..]
+    ) || (first_line.starts_with(b"BZh") && first_line.get(4..10) == Some(b"1AY&SY"))
+}
+
+/// Returns whether `line`, with its ending, opens a JSON object or array that the next line continues.
+fn starts_multiline_json(line: &[u8]) -> bool {
+    match line.trim_ascii() {
+        // Ordinary records need no parse.
+        [b'{', .., b'}'] | [b'[', .., b']'] => false,
+        [b'{' | b'[', ..] if line.ends_with(b"\n") => {
+            serde_json::from_slice::<IgnoredAny>(line).is_err_and(|error| error.is_eof())
+        }
+        _ => false,
     }
 }
 
@@ -222,6 +245,19 @@ mod tests {
     }
 
     #[test]
+    fn ignores_the_bom_of_each_concatenated_file() {
+        let records = read_all("\u{feff}a\n\u{feff}b\n".as_bytes(), RecordFormat::Lines).unwrap();
+        assert_eq!(records, [b"a", b"b"]);
+    }
+
+    #[test]
+    fn accepts_lines_that_no_json_can_continue() {
+        let lines = ["[INFO] started {", "{a, b},", "[1] done", "{\"text\":\"unterminated"];
+        let records = read_all((lines.join("\n") + "\n").as_bytes(), RecordFormat::Lines).unwrap();
+        assert_eq!(records, lines.map(str::as_bytes));
+    }
+
+    #[test]
     fn raw_format_keeps_every_byte() {
         assert_eq!(read_all(b"\xff\xfe\r\n", RecordFormat::Raw).unwrap(), [b"\xff\xfe\r\n"]);
     }
@@ -233,6 +269,15 @@ mod tests {
             (b"{\n  \"a\": 1\n}\n", "several lines"),
             (b"\xff\xfea\0\n\0", "UTF-16"),
             (b"\x1f\x8b\x08\0\na", "compressed"),
+            (b"BZh91AY&SY\x01\na", "compressed"),
+            (b"a\r\r\nb\r\r\n", "carriage return"),
+            (b"\n{\n  \"a\": 1\n}\n", "several lines"),
+            (b"{\"a\":1}\n{\r\n  \"a\": 2\r\n}", "several lines"),
+            (b"[ {\n  \"a\" : 1\n} ]", "several lines"),
+            (b"[{\"a\": 1},\n {\"a\": 2}]", "several lines"),
+            (b"{ \"a\": 1\n, \"b\": 2 }", "several lines"),
+            (b"a\0\n\0", "UTF-16"),
+            (b"\0a\0\n", "UTF-16"),
         ] {
             let message = format!("{:#}", read_all(content, RecordFormat::Lines).unwrap_err());
             assert!(message.contains(expected_cause), "{message}");
