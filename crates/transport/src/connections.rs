@@ -4,7 +4,7 @@
 //! cannot reach another connection.
 
 use std::{
-    collections::VecDeque,
+    collections::{BTreeSet, VecDeque},
     io,
     net::{SocketAddr, ToSocketAddrs},
     os::fd::OwnedFd,
@@ -44,6 +44,9 @@ pub(crate) struct Connections {
     pub(crate) deferrable_epoll: OwnedFd,
     /// Events that the state machine has not received.
     pub(crate) events: VecDeque<Event>,
+    /// Above this number of `inbound_handshakes`, the oldest is closed.
+    pub(crate) max_handshake_count: usize,
+    inbound_handshakes: BTreeSet<ConnectionId>,
     endpoint: Endpoint,
     handle: LoopHandle,
     credentials: Arc<Credentials>,
@@ -71,6 +74,8 @@ impl Connections {
             epoll,
             deferrable_epoll,
             events: VecDeque::new(),
+            max_handshake_count: usize::MAX,
+            inbound_handshakes: BTreeSet::new(),
             credentials: endpoint.get_credentials(),
             endpoint,
             handle,
@@ -134,6 +139,12 @@ impl Connections {
         let mut connection = Connection::new_inbound(&self.credentials, socket, address)?;
         connection.deadline = Clock::read_monotonic_time() + HANDSHAKE_TIMEOUT;
         self.connections.insert(id, Box::new(connection));
+        self.inbound_handshakes.insert(id);
+        if self.inbound_handshakes.len() > self.max_handshake_count
+            && let Some(&oldest) = self.inbound_handshakes.first()
+        {
+            self.close_on_error(oldest, Err(ConnectionError::Timeout("the TLS handshake")));
+        }
         Ok(())
     }
 
@@ -173,6 +184,7 @@ impl Connections {
             let messages = self.messages.drain(..);
             if let Some(peer) = connection.get_peer() {
                 if !was_established {
+                    self.inbound_handshakes.remove(&id);
                     let is_inbound = connection.is_inbound;
                     self.events.push_back(Event::Connected { connection: id, peer, is_inbound });
                     if peer.role != Role::Log && is_inbound && result.is_ok() {
@@ -254,6 +266,7 @@ impl Connections {
 
     fn remove_connection(&mut self, id: ConnectionId) -> Option<Box<Connection>> {
         let mut connection = self.connections.remove(&id)?;
+        self.inbound_handshakes.remove(&id);
         self.charge.resize(self.charge.get_size_bytes() - connection.charged_bytes);
         // The last write delivers a TLS alert or final responses if it can.
         let _ = connection.write_queue(&mut self.scratch);

@@ -8,6 +8,7 @@ use crate::{
     EventLoop, JobPools, NodeConfig, TransportError,
     credentials::{CredentialStore, Credentials},
     listener::Listener,
+    socket_limits::SocketLimits,
 };
 
 /// A node's identity on the network, and the factory of its event loops.
@@ -46,9 +47,17 @@ impl Endpoint {
     ) -> Result<Vec<EventLoop>, TransportError> {
         let mut event_loops =
             (0..lane_count).map(|_| self.create_event_loop()).collect::<Result<Vec<_>, _>>()?;
-        let listener =
-            Listener::bind(address, event_loops.iter().map(EventLoop::get_handle).collect())
-                .map_err(|cause| TransportError::Listen { address: address.to_owned(), cause })?;
+        let limits = SocketLimits::read_from_process();
+        let max_handshake_count = limits.get_max_unauthenticated_count().div_ceil(lane_count);
+        for event_loop in &mut event_loops {
+            event_loop.set_max_handshake_count(max_handshake_count);
+        }
+        let listener = Listener::bind(
+            address,
+            event_loops.iter().map(EventLoop::get_handle).collect(),
+            limits,
+        )
+        .map_err(|cause| TransportError::Listen { address: address.to_owned(), cause })?;
         event_loops.last_mut().expect("lane_count is at least 1").listener = Some(listener);
         Ok(event_loops)
     }

@@ -21,13 +21,12 @@ use crate::{
     error::ConnectionError,
     frame::{self, PREAMBLE_BYTES},
     mailbox::Notification,
+    socket_limits::SocketLimits,
 };
 
 /// The epoll token of the listening socket. Higher tokens are sockets without a preamble.
 pub(crate) const LISTENER_TOKEN: u64 = 1 << 63;
 const BACKLOG: i32 = 4096;
-/// Above this number of sockets without a preamble, the oldest is closed.
-const MAX_PENDING_SOCKETS: usize = 4096;
 const MAX_ACCEPTS_PER_TURN: usize = 32;
 
 struct PendingSocket {
@@ -56,7 +55,8 @@ impl PendingSocket {
 pub(crate) struct Listener {
     socket: TcpListener,
     lanes: Vec<LoopHandle>,
-    /// By token, which is also by age.
+    limits: SocketLimits,
+    /// By token, which is also by age. Above their limit, the oldest is closed.
     pending_sockets: BTreeMap<u64, PendingSocket>,
     last_token: u64,
     is_registered: bool,
@@ -81,10 +81,15 @@ pub fn bind_listener(address: &str) -> io::Result<std::net::TcpListener> {
 }
 
 impl Listener {
-    pub(crate) fn bind(address: &str, lanes: Vec<LoopHandle>) -> io::Result<Self> {
+    pub(crate) fn bind(
+        address: &str,
+        lanes: Vec<LoopHandle>,
+        limits: SocketLimits,
+    ) -> io::Result<Self> {
         Ok(Self {
             socket: bind_listener(address)?,
             lanes,
+            limits,
             pending_sockets: BTreeMap::new(),
             last_token: LISTENER_TOKEN,
             is_registered: false,
@@ -114,7 +119,8 @@ impl Listener {
                 Err(Errno::AGAIN) => return,
                 Err(error) => {
                     // Without file descriptors the listener stays readable and the loop would spin.
-                    tracing::warn!(%error, "accept failed; retrying within one second");
+                    let file_limit = self.limits.file_limit;
+                    tracing::warn!(%error, file_limit, "accept failed; retrying within one second");
                     self.is_registered = epoll::delete(epoll, &self.socket).is_err();
                     return;
                 }
@@ -125,6 +131,9 @@ impl Listener {
     fn accept_socket(&mut self, epoll: &OwnedFd, now: MonotonicTime) -> Result<(), Errno> {
         let flags = SocketFlags::NONBLOCK | SocketFlags::CLOEXEC;
         let (socket, address) = net::acceptfrom_with(&self.socket, flags)?;
+        if self.limits.is_in_reserve(&socket) {
+            return Err(Errno::MFILE);
+        }
         self.last_token += 1;
         epoll::add(epoll, &socket, EventData::new_u64(self.last_token), EventFlags::IN)?;
         let address = address.and_then(|address| SocketAddr::try_from(address).ok());
@@ -136,8 +145,12 @@ impl Listener {
             deadline: now + HANDSHAKE_TIMEOUT,
         };
         self.pending_sockets.insert(self.last_token, pending);
-        if self.pending_sockets.len() > MAX_PENDING_SOCKETS {
-            self.pending_sockets.pop_first();
+        if self.pending_sockets.len() > self.limits.get_max_unauthenticated_count()
+            && let Some(&oldest) = self.pending_sockets.keys().next()
+        {
+            // Its preamble can have arrived since this loop last read its events.
+            self.route_socket(epoll, oldest);
+            self.pending_sockets.remove(&oldest);
         }
         Ok(())
     }
