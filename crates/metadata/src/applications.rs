@@ -67,7 +67,13 @@ impl Applications {
     pub(crate) fn check_proposal(&self, map: &ClusterMap, change: &Change) -> Result<(), Error> {
         let Some(app) = change.find_application(map) else { return Ok(()) };
         let releases = self.get_releases(app);
-        let Some(latest) = releases.0.last() else { return Ok(()) };
+        let Some(latest) = releases.0.last() else {
+            let name = &map.applications[app.0 as usize].name;
+            return match change {
+                Change::Deploy { options, .. } => check_first_deployment(name, options),
+                _ => Err(Error::UnknownApplication(name.clone())),
+            };
+        };
         match change {
             Change::Deploy { app, options, .. } => {
                 let send_to = options.send_to.as_ref().unwrap_or(&latest.send_to);
@@ -123,14 +129,14 @@ impl Applications {
     ) -> Result<String, Error> {
         options.canary.as_ref().map_or(Ok(()), Canary::check_limits)?;
         let app = match map.find_application(name) {
-            Ok(app) => app,
-            Err(_) if options.canary.is_some() => {
-                return Err(Error::InvalidRequest(format!(
-                    "the first deployment of {name:?} cannot be a canary: the other keys would \
-                     have no module"
-                )));
+            Ok(app) => {
+                if self.get_releases(app).0.is_empty() && map.active_version >= FormatVersion::V4 {
+                    check_first_deployment(name, options)?;
+                }
+                app
             }
             Err(_) => {
+                check_first_deployment(name, options)?;
                 map.applications.push(Application { name: name.into(), ..Application::default() });
                 self.deployments.push(Vec::new());
                 AppId(self.deployments.len() as u32 - 1)
@@ -180,7 +186,7 @@ impl Applications {
         allows_state_change: bool,
         created_at: Timestamp,
     ) -> Result<String, Error> {
-        let app = map.find_application(name)?;
+        let app = self.find_deployed_application(map, name)?;
         let releases = self.get_releases(app);
         let Some(canary) = releases.0.last().filter(|last| last.canary.is_some()) else {
             return Err(Error::InvalidRequest(format!(
@@ -202,7 +208,7 @@ impl Applications {
         allows_state_change: bool,
         created_at: Timestamp,
     ) -> Result<String, Error> {
-        let app = map.find_application(name)?;
+        let app = self.find_deployed_application(map, name)?;
         let releases = self.get_releases(app);
         let unfinished = releases.find_restricted_rollback().filter(|_| allows_state_change);
         let source = unfinished.or_else(|| releases.find_rollback_source(map.active_version));
@@ -255,6 +261,15 @@ impl Applications {
         })
     }
 
+    /// A recovery keeps the name and the id of an application whose deployments it has lost.
+    fn find_deployed_application(&self, map: &ClusterMap, name: &str) -> Result<AppId, Error> {
+        let app = map.find_application(name)?;
+        if self.get_releases(app).0.is_empty() {
+            return Err(Error::UnknownApplication(name.into()));
+        }
+        Ok(app)
+    }
+
     fn get_releases(&self, app: AppId) -> Releases<'_> {
         Releases(&self.deployments[app.0 as usize])
     }
@@ -290,6 +305,15 @@ impl Applications {
         self.deployments[app.0 as usize].push(Deployment { id: *id, ..deployment });
         description
     }
+}
+
+fn check_first_deployment(name: &str, options: &ReleaseOptions) -> Result<(), Error> {
+    if options.canary.is_some() {
+        return Err(Error::InvalidRequest(format!(
+            "the first deployment of {name:?} cannot be a canary: the other keys would have no module"
+        )));
+    }
+    Ok(())
 }
 
 /// Before format version 3, every deployment allows state changes, and no entry can say so.
@@ -390,6 +414,61 @@ mod tests {
                 .ok()?;
             Some(self.get_latest())
         }
+    }
+
+    /// Returns an application whose name a recovery has kept, in `version`.
+    fn recover_lost_application(version: FormatVersion) -> TestApplication {
+        let mut map = TestApplication::start_upgraded().map;
+        map.active_version = version;
+        let mut applications = Applications::default();
+        applications.reconcile_map(&mut map);
+        TestApplication { applications, map }
+    }
+
+    fn create_canary_options() -> ReleaseOptions {
+        let canary = Canary::parse(None, &["selected".into()]).unwrap();
+        ReleaseOptions { canary, ..ReleaseOptions::default() }
+    }
+
+    #[test]
+    fn a_lost_application_accepts_only_a_deployment_to_every_key() {
+        for version in [FormatVersion::V3, FormatVersion::V4] {
+            let TestApplication { applications, map } = &mut recover_lost_application(version);
+            let unknown = Error::UnknownApplication("app".into());
+            assert_eq!(
+                applications.roll_back(map, "app", false, Timestamp(0)),
+                Err(unknown.clone())
+            );
+            let promotion = applications.promote_canary(map, "app", false, Timestamp(0));
+            assert_eq!(promotion, Err(unknown.clone()));
+            let directive = Directive { key: None, action: DirectiveAction::Pause };
+            let pause = Change::IssueDirective { app: "app".into(), directive };
+            assert_eq!(applications.check_proposal(map, &pause), Err(unknown));
+
+            let (module, source_hash, limits) = Default::default();
+            let options = create_canary_options();
+            let canary = Change::Deploy {
+                app: "app".into(),
+                module,
+                source_hash,
+                limits,
+                options: options.clone().into(),
+            };
+            assert!(applications.check_proposal(map, &canary).is_err());
+            // A committed entry of version 3 replays as it ran.
+            let result = applications.deploy_module(map, "app", Deployment::default(), &options);
+            assert_eq!(result.is_ok(), version == FormatVersion::V3);
+        }
+    }
+
+    #[test]
+    fn a_canary_that_became_the_first_deployment_governs_every_key() {
+        let mut application = recover_lost_application(FormatVersion::V3);
+        let canary = application.deploy_module(3, create_canary_options());
+        let releases = application.applications.get_releases(AppId(0));
+        assert_eq!([releases.select_target("other"), releases.get_stable()], [&canary; 2]);
+        assert_eq!(application.roll_back(false), None);
+        assert_eq!(application.deploy_module(4, ReleaseOptions::default()).id, DeploymentId(2));
     }
 
     #[test]

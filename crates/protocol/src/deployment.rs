@@ -153,7 +153,8 @@ impl Deployment {
 
     #[inline]
     pub fn includes_key(&self, key: &str) -> bool {
-        self.canary.as_ref().is_none_or(|canary| canary.includes_key(key))
+        // Before version 4, a recovery could make a canary the first deployment. No key has another.
+        self.canary.as_ref().is_none_or(|canary| self.id.0 == 1 || canary.includes_key(key))
     }
 
     pub fn get_fault_action(&self, kind: FaultKind) -> FaultAction {

@@ -159,9 +159,9 @@ impl<'a> Releases<'a> {
         &self.0[id.0 as usize..]
     }
 
-    /// Returns the latest deployment that is not a canary.
+    /// Returns the latest deployment that is not a canary, or else the first.
     pub fn get_stable(self) -> &'a Deployment {
-        self.0.iter().rfind(|deployment| deployment.canary.is_none()).expect("the first is stable")
+        self.0.iter().rfind(|deployment| deployment.canary.is_none()).unwrap_or(&self.0[0])
     }
 
     /// Returns the deployment that governs the next input of the workload `key`.
