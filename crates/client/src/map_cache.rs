@@ -41,7 +41,7 @@ impl MapCache {
 
     pub(crate) fn publish_map(&self, map: Arc<ClusterMap>) {
         self.state.send_if_modified(|state| {
-            let is_newer = !state.is_received || map.version > state.map.version;
+            let is_newer = !state.is_received || map.get_rank() > state.map.get_rank();
             if is_newer {
                 if !map.list_nodes(Role::Log).eq(state.map.list_nodes(Role::Log)) {
                     self.save_map(&map);

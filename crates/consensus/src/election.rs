@@ -8,10 +8,11 @@
 //!   majority includes an intact disk, so the winner holds every committed entry and a new term. Its
 //!   first entry is a membership of the ids that voted.
 //!
-//! A recovery is refused if the nodes that know of their own data loss include a majority.
+//! A recovery is refused if the nodes that know of their own data loss include a majority. A log
+//! that cannot show who votes now also needs the votes of its [witnesses](crate::witnesses).
 
 use tailfold_protocol::{
-    Term,
+    NodeId, Term,
     replication::{
         DiskState, LogPosition, Membership, RaftBody, ReplicaId, VoteKind, VoteRequest,
         VoteResponse,
@@ -36,6 +37,10 @@ impl Election {
     /// Discards the vote of the node of `replica`, under any id.
     pub fn discard_vote(&mut self, replica: ReplicaId) {
         self.votes.retain(|(voter, _)| voter.node_index != replica.node_index);
+    }
+
+    fn has_vote_of(&self, node: NodeId) -> bool {
+        self.votes.iter().any(|(voter, _)| voter.get_node() == node)
     }
 
     fn has_quorum(&self, log: &Log) -> bool {
@@ -106,8 +111,9 @@ impl RaftNode {
     }
 
     pub(crate) fn request_votes(&mut self, kind: VoteKind) {
-        let (own_id, term) = (self.voting.replica, self.voting.term + 1);
         let is_pre_vote = kind == VoteKind::PreVote;
+        let skipped_count = if is_pre_vote { 0 } else { self.count_skipped_terms() };
+        let (own_id, term) = (self.voting.replica, self.voting.term + 1 + skipped_count);
         if !is_pre_vote {
             self.cast_vote(term, own_id);
             self.timer.count_election(self.is_voter());
@@ -128,6 +134,11 @@ impl RaftNode {
                 self.send_in_term(voter, term, RaftBody::Vote(request));
             }
         }
+        for node in self.list_witnesses() {
+            let incarnation = ReplicaId::INITIAL_INCARNATION;
+            let witness = ReplicaId { node_index: node.index, incarnation };
+            self.send_in_term(witness, term, RaftBody::Vote(request));
+        }
         self.count_vote(own_id, self.restart.get_disk_state());
     }
 
@@ -139,11 +150,13 @@ impl RaftNode {
     }
 
     fn count_vote(&mut self, voter: ReplicaId, disk: DiskState) {
+        let witnesses = self.list_witnesses();
         let Role::Candidate(election) = &mut self.role else { return };
         election.record_vote(voter, disk);
         let own_id = self.voting.replica;
         let has_quorum = election.has_quorum(&self.log) && self.log.is_active_voter(own_id);
-        let recovery = if has_quorum { None } else { election.plan_recovery(&self.log, own_id) };
+        let may_recover = !has_quorum && witnesses.iter().all(|node| election.has_vote_of(*node));
+        let recovery = may_recover.then(|| election.plan_recovery(&self.log, own_id)).flatten();
         if !has_quorum && recovery.is_none() {
             return;
         }
@@ -176,7 +189,10 @@ impl RaftNode {
             let is_free = self.voting.vote.is_none() && self.get_leader().is_none();
             term == self.voting.term && (is_free || self.voting.vote == Some(from))
         };
-        let is_granted = is_available && request.last_position >= self.get_required_position();
+        // A sole voter that was elected from an old disk has a later term, but an earlier membership.
+        let is_granted = is_available
+            && request.last_position >= self.get_required_position()
+            && request.version >= self.get_membership().version;
         if is_granted && !is_pre_vote {
             self.cast_vote(term, from);
         }
@@ -196,7 +212,8 @@ impl RaftNode {
         let Role::Candidate(election) = &self.role else { return };
         let is_current = election.is_pre_vote == is_pre_vote
             && term == self.voting.term + u64::from(is_pre_vote);
-        if term > self.voting.term && !is_granted {
+        // An unused replica's term rises only with its first vote.
+        if term > self.voting.term && !is_granted && !self.is_unused() {
             self.become_follower(term, None);
         } else if term > self.voting.term && !is_current {
             return;
@@ -205,7 +222,7 @@ impl RaftNode {
         if self.log.get_tail().contains(committed) {
             self.commit_through(committed.index);
         }
-        if is_granted && is_current {
+        if is_granted && is_current && !self.is_contradicted_by_witness(from, committed) {
             self.count_vote(from, disk);
         }
     }

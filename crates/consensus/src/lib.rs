@@ -32,6 +32,7 @@ mod progress;
 mod restart;
 mod stop_token;
 mod timer;
+mod witnesses;
 
 pub use self::{
     hard_state::{DataLoss, HardState, Mark, VotingState},

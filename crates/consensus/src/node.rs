@@ -40,6 +40,8 @@ pub struct RaftNode {
     pub(crate) conflict: Option<Conflict>,
     /// The leader no longer holds the entries up to this index.
     pub(crate) required_checkpoint_index: LogIndex,
+    /// The other nodes of the group's placement.
+    pub(crate) placed_peers: Vec<NodeId>,
     pub(crate) outbox: Outbox,
 }
 
@@ -152,6 +154,7 @@ impl RaftNode {
             _ if self.is_stopping() || self.get_conflict_index().is_some() => {}
             GroupMessage::Raft { generation, message } if message.from.get_node() == peer => {
                 self.clean_stop.record_running_peer(peer);
+                self.detect_reinstallation(&message.body);
                 if self.admit_generation(generation, &message) && self.admit_recipient(&message) {
                     self.handle_raft_message(message);
                 }

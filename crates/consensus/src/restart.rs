@@ -154,6 +154,7 @@ impl RaftNode {
             follower_status: Default::default(),
             conflict: state.conflict_index.map(|index| Conflict::Confirmed { index }),
             required_checkpoint_index: LogIndex(0),
+            placed_peers: Vec::new(),
             outbox: Default::default(),
         };
         if startup.has_stale_entries {
@@ -201,6 +202,39 @@ impl RaftNode {
         self.clean_stop = CleanStop::default();
         self.outbox.messages.retain(|(_, message)| !matches!(message, GroupMessage::Join { .. }));
         self.outbox.request_write();
+    }
+
+    /// Returns whether the log is the one with which the group was created.
+    pub(crate) fn has_initial_log(&self) -> bool {
+        let membership = self.get_membership();
+        let is_initial = |voter: &ReplicaId| voter.incarnation == ReplicaId::INITIAL_INCARNATION;
+        self.has_membership()
+            && membership.voters.iter().all(is_initial)
+            && membership.version.index == self.log.get_last_position().index
+    }
+
+    /// Returns whether this replica is as the group's creation left it, and knows of no loss.
+    pub(crate) fn is_unused(&self) -> bool {
+        self.has_initial_log()
+            && self.voting.term == self.log.get_last_position().term
+            && self.restart.data_loss.is_none()
+    }
+
+    /// A group's first election needs the stored vote of every node. An unused replica that learns of
+    /// a later entry has therefore lost its data, and was created again from a copy of its directory.
+    pub(crate) fn detect_reinstallation(&mut self, body: &RaftBody) {
+        let shows_later_entry = || match body {
+            RaftBody::Vote(VoteRequest { last_position: position, .. })
+            | RaftBody::VoteResponse(VoteResponse { committed: position, .. }) => {
+                *position > self.log.get_last_position()
+            }
+            _ => true,
+        };
+        if self.is_unused() && shows_later_entry() {
+            self.restart.data_loss = Some(DataLoss::Erased { removal: Default::default() });
+            self.step_down();
+            self.outbox.request_write();
+        }
     }
 
     /// Returns the id under which this node votes in the committed membership, if any.

@@ -6,7 +6,7 @@ use tailfold_log::{Lane, LogConfig, NodeError, Resources, open_lanes, write_boot
 use tailfold_protocol::{
     ConnectionId, Error, GroupId, NodeId, Now, RequestId, Role,
     access::{Grant, Token, TokenRole},
-    cluster::{ClusterMap, NodeInfo},
+    cluster::{ClusterMap, KnownPlacements, NodeInfo},
     machine::{Event, Executor, Network, StateMachine, Target},
     message::{Message, Request, Response},
     placement::assign_initial_placements,
@@ -78,7 +78,8 @@ fn create_disk() -> MemoryFileSystem {
 }
 
 impl Node {
-    /// Starts the only node of a cluster with one shard, and runs it for a second.
+    /// Starts the only node of a cluster with one shard, and runs it for a second after its
+    /// wait for a later map.
     fn start(disk: &MemoryFileSystem, cluster_id: &str) -> Result<Self, NodeError> {
         let mut map = ClusterMap::new(1, 3, Default::default());
         let info = NodeInfo { address: String::new(), zone: String::new(), is_draining: false };
@@ -109,7 +110,7 @@ impl Node {
         };
         let mut node =
             Self { lanes: open_lanes(config, resources)?, executor, now: Now::default() };
-        for _ in 0..100 {
+        for _ in 0..250 {
             node.now.monotonic = node.now.monotonic + Duration::from_millis(10);
             for lane in &mut node.lanes {
                 lane.poll(node.now, &mut RecordingNetwork::default());
@@ -185,7 +186,8 @@ fn keeps_a_corrupt_wal_that_no_peer_can_replace() {
     Node::start(&disk, "a").unwrap();
     let files = disk.list_files();
     for (path, _) in files.iter().filter(|(path, _)| path.starts_with("/data/wal")) {
-        disk.flip_bit(path, 8 * (4096 + FIRST_PAYLOAD_OFFSET));
+        // The second frame is an empty one, which the WAL wrote while the node waited for a map.
+        disk.flip_bit(path, 8 * (2 * 4096 + FIRST_PAYLOAD_OFFSET));
     }
     let error = Node::start(&disk, "a").err();
     assert!(matches!(error, Some(NodeError::Irreparable(_))), "{error:?}");
@@ -312,4 +314,26 @@ fn refuses_a_request_for_an_unknown_group() {
     let result =
         node.send_request(AUDITOR_TOKEN, GroupId(9), Request::Shard(ShardRequest::GetStatus));
     assert_eq!(result.unwrap_err().to_string(), "lane 0 does not serve group 9");
+}
+
+#[test]
+fn a_sole_voter_refuses_a_client_whose_later_map_names_other_replicas() {
+    let mut node = Node::start(&create_disk(), "a").unwrap();
+    for (version, sole_groups, expects_refusal) in
+        [(1, vec![], false), (2, vec![GroupId(0)], false), (2, vec![], true)]
+    {
+        let rank = ClusterMap { version, ..ClusterMap::new(1, 3, Default::default()) }.get_rank();
+        let request = Request::Shard(ShardRequest::GetStatus);
+        let messages = vec![
+            Message::Authenticate(Token(AUDITOR_TOKEN.into())),
+            Message::KnownPlacements(KnownPlacements { rank, sole_groups }),
+            Message::Request { id: RequestId(1), group: GroupId(0), request },
+        ];
+        let response = node.exchange_messages(Role::Client, messages).sent.pop();
+        let is_refused = matches!(
+            response,
+            Some(Message::Response { result: Err(Error::NotLeader { .. }), .. })
+        );
+        assert_eq!(is_refused, expects_refusal, "version={version}: {response:?}");
+    }
 }

@@ -38,17 +38,20 @@ impl Metadata {
     pub(crate) fn propose_recovery(&mut self, context: &mut Context<'_>) -> bool {
         let Some(metadata) = &self.state.metadata else { return false };
         let (override_count, map) = (context.consensus.get_override_count(), context.cluster_map);
-        let is_rewound =
-            override_count != metadata.override_count || map.version > metadata.map.version;
-        if !is_rewound
+        let is_overridden = override_count != metadata.override_count;
+        if !(is_overridden || map.get_rank() > metadata.map.get_rank())
             || self.has_unapplied_recovery
             || map.active_version < FormatVersion::OLDEST_LIVE
         {
             return false;
         }
-        if override_count != metadata.override_count
-            && context.now.monotonic < self.leading_since + MAP_COLLECTION_DELAY
-        {
+        let must_wait = if is_overridden {
+            context.now.monotonic < self.leading_since + MAP_COLLECTION_DELAY
+        } else {
+            // The cluster has left this history, which would pass for the later one after a recovery.
+            map.override_count > metadata.map.override_count || map.version <= metadata.map.version
+        };
+        if must_wait {
             return true;
         }
         let Some(time) = get_proposal_time(context) else { return true };
@@ -66,7 +69,12 @@ impl MetadataState {
         let Recovery { override_count, map: cached } = recovery;
         let is_overridden =
             std::mem::replace(&mut self.override_count, override_count) != override_count;
-        let has_lost_changes = cached.version > self.map.version;
+        let has_ranks = cached.active_version.max(self.map.active_version) >= FormatVersion::V4;
+        let has_lost_changes = if has_ranks {
+            cached.get_rank() > self.map.get_rank()
+        } else {
+            cached.version > self.map.version
+        };
         if !is_overridden && !has_lost_changes {
             return None;
         }
@@ -76,6 +84,11 @@ impl MetadataState {
         let source = if has_lost_changes { "a node's newer copy of the" } else { "its own" };
         let description =
             format!("recovered the metadata group from {source} map, version {}", map.version);
+        if has_ranks {
+            map.version = cached.version.max(self.map.version);
+            map.active_version = cached.active_version.max(self.map.active_version);
+            map.override_count += u32::from(is_overridden);
+        }
         self.replace_map(map, time);
         Some(description)
     }

@@ -174,7 +174,7 @@ fn set_placements(
     map: &mut ClusterMap,
     placements: &[(GroupId, GroupPlacement)],
 ) -> Result<String, Error> {
-    let mut descriptions = Vec::new();
+    let (mut descriptions, was_replicated) = (Vec::new(), map.is_replicated());
     for (group, placement) in placements {
         let names: Vec<_> = placement.replicas.iter().map(NodeId::to_string).collect();
         let names = names.join(",");
@@ -192,6 +192,12 @@ fn set_placements(
         };
         *current.ok_or_else(|| Error::NotFound(format!("group {group}")))? = placement.clone();
         descriptions.push(format!("placed group {group} on {names}"));
+    }
+    if was_replicated && !map.is_replicated() && map.active_version >= FormatVersion::V4 {
+        return Err(Error::InvalidRequest(format!(
+            "the metadata group cannot return to one replica: replica_count={}",
+            map.replica_count
+        )));
     }
     Ok(descriptions.join("; "))
 }

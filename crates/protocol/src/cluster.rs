@@ -51,6 +51,34 @@ pub struct ClusterMap {
     /// The pause in which a restored cluster starts, until its drain is complete.
     #[serde(default, with = "crate::version::since_v3")]
     pub restore_pause: Option<RestorePause>,
+    /// Increases each time that an operator overrides the membership of the metadata group.
+    #[serde(default, with = "crate::version::since_v4")]
+    pub override_count: u32,
+}
+
+/// Orders the maps of one cluster. A history that the cluster has left can continue on nodes that are
+/// cut off or start from an old disk, and its versions follow the clock too, so those come last.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct MapRank {
+    override_count: u32,
+    is_replicated: bool,
+    version: u64,
+}
+
+/// What a client's map says about the groups of one lane on one node.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct KnownPlacements {
+    /// That of the client's first map with these placements.
+    pub rank: MapRank,
+    /// The groups that are placed on that node alone.
+    pub sole_groups: Vec<GroupId>,
+}
+
+impl KnownPlacements {
+    /// Returns whether a later map than `map` places `group` on another node.
+    pub fn has_later_peer(&self, map: &ClusterMap, group: GroupId) -> bool {
+        self.rank > map.get_rank() && !self.sole_groups.contains(&group)
+    }
 }
 
 /// For how long history and idempotency keys are kept.
@@ -123,7 +151,19 @@ impl ClusterMap {
             recoveries: BTreeMap::new(),
             origin_cluster_id: None,
             restore_pause: None,
+            override_count: 0,
         }
+    }
+
+    /// A node or client replaces its map only with one of a higher rank.
+    pub fn get_rank(&self) -> MapRank {
+        let Self { override_count, version, .. } = *self;
+        MapRank { override_count, is_replicated: self.is_replicated(), version }
+    }
+
+    /// Returns whether the metadata group has several replicas. No change makes that false again.
+    pub fn is_replicated(&self) -> bool {
+        self.replica_count > 1 && self.metadata_group.replicas.len() > 1
     }
 
     /// Returns the first map of a cluster that is restored from the one of `source`. It has this
@@ -210,12 +250,14 @@ impl ClusterMap {
     /// Returns the map that the directory of a node with `role` holds. A client's states a version that
     /// the previous release can read; the first received map replaces it.
     pub fn clone_for_directory(&self, role: Role) -> Self {
+        // The cluster can since have been put back to a copy of its disks from before an override.
+        let clone_public = || Self { override_count: 0, ..self.clone_without_tokens() };
         match role {
             Role::Log => self.clone(),
-            Role::Agent | Role::Gateway => self.clone_without_tokens(),
+            Role::Agent | Role::Gateway => clone_public(),
             Role::Client => Self {
                 active_version: self.active_version.min(FormatVersion::OLDEST_LIVE),
-                ..self.clone_without_tokens()
+                ..clone_public()
             },
         }
     }

@@ -6,7 +6,7 @@ use crate::{
     Error, GroupId, NodeId, RequestId, Term,
     access::Token,
     agent::AgentMessage,
-    cluster::ClusterMap,
+    cluster::{ClusterMap, KnownPlacements},
     codec::{EncodeError, scope::Scope},
     metadata::{MetadataRequest, MetadataResponse},
     replication::ReplicationMessage,
@@ -31,7 +31,7 @@ pub enum Message {
     },
     /// A lane's announcement to its clients, on connection and when it starts to lead a group.
     Leaders(Vec<(GroupId, Term, NodeId)>),
-    /// Asks any lane for the cluster map, now and whenever its version exceeds `known_version`.
+    /// Asks any lane for the cluster map, now and whenever its version differs from `known_version`.
     /// A lane with an older map sends it back to a gateway, which answers once.
     WatchClusterMap {
         known_version: u64,
@@ -45,6 +45,9 @@ pub enum Message {
     },
     /// Between log nodes.
     Replication(ReplicationMessage),
+    /// Since version 4. From a client, on connection and when a placement changes. It keeps a group's
+    /// former sole voter, which runs from an old disk, from serving that client.
+    KnownPlacements(KnownPlacements),
 }
 
 /// Why a message was not encoded for a peer with an older wire version.

@@ -1,5 +1,6 @@
 //! Tests with real processes. They share one binary because linking is slow.
 
+mod abandoned_histories;
 mod agent_faults;
 mod audit;
 mod clock_faults;

@@ -205,6 +205,7 @@ impl StateMachine for ClientCore {
     fn poll(&mut self, now: Now, network: &mut dyn Network) -> Option<MonotonicTime> {
         let now = now.monotonic;
         self.router.set_time(now);
+        self.router.send_changed_placements(network);
         if self.wait_reporter.is_due(now) {
             self.submit_wait_report(now);
         }

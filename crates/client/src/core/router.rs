@@ -12,10 +12,11 @@ use std::{
 use tailfold_protocol::{
     ConnectionId, Error, GroupId, LaneId, MonotonicTime, NodeId, Role, Term,
     access::Token,
-    cluster::ClusterMap,
+    cluster::{ClusterMap, KnownPlacements, MapRank},
     machine::{Event, Network, Target},
     message::Message,
     time::select_earliest,
+    version::FormatVersion,
 };
 
 /// How often a request without a destination looks for one.
@@ -53,6 +54,22 @@ struct Link {
     failure: Option<String>,
 }
 
+impl Link {
+    fn send_placements(&self, network: &mut dyn Network, map: &ClusterMap, rank: MapRank) {
+        let Some(connection) = self.connection.filter(|_| self.is_established) else { return };
+        if network.get_wire_version(connection) >= FormatVersion::V4 {
+            let Target { node, lane, .. } = self.target;
+            let is_sole = |group: &GroupId| {
+                map.get_lane(*group) == lane
+                    && map.get_placement(*group).is_some_and(|placed| placed.replicas == [node])
+            };
+            let sole_groups = map.list_groups().filter(is_sole).collect();
+            let placements = KnownPlacements { rank, sole_groups };
+            network.send(connection, &Message::KnownPlacements(placements));
+        }
+    }
+}
+
 #[derive(Default)]
 struct Route {
     term: Term,
@@ -72,6 +89,9 @@ pub(super) struct Router {
     /// False while the map is the one from the configuration.
     is_map_received: bool,
     has_map_update: bool,
+    /// That of the first map with the placements of `cluster_map`.
+    placement_rank: MapRank,
+    has_unsent_placements: bool,
     token: Option<Token>,
     lanes: BTreeSet<LaneId>,
     links: BTreeMap<(LaneId, NodeId), Link>,
@@ -86,6 +106,8 @@ impl Router {
     pub(super) fn new(cluster_map: Arc<ClusterMap>, token: Option<Token>) -> Self {
         Self {
             lanes: BTreeSet::from([cluster_map.get_lane(GroupId::METADATA)]),
+            placement_rank: cluster_map.get_rank(),
+            has_unsent_placements: false,
             cluster_map,
             is_map_received: false,
             has_map_update: false,
@@ -111,7 +133,16 @@ impl Router {
     }
 
     pub(super) fn update_cluster_map(&mut self, map: Arc<ClusterMap>) {
-        if map.version > self.get_known_version() {
+        let current = &self.cluster_map;
+        let is_newer = if self.is_map_received {
+            map.get_rank() > current.get_rank()
+        } else {
+            map.get_rank() >= current.get_rank()
+        };
+        if is_newer {
+            if (&map.shards, &map.metadata_group) != (&current.shards, &current.metadata_group) {
+                (self.placement_rank, self.has_unsent_placements) = (map.get_rank(), true);
+            }
             self.cluster_map = map;
             (self.is_map_received, self.has_map_update) = (true, true);
             self.next_link_check = Some(MonotonicTime(0));
@@ -273,6 +304,7 @@ impl Router {
                 if let Some(token) = &self.token {
                     network.send(connection, &Message::Authenticate(token.clone()));
                 }
+                link.send_placements(network, &self.cluster_map, self.placement_rank);
                 if link.target.lane == self.cluster_map.get_lane(GroupId::METADATA) {
                     network.send(connection, &Message::WatchClusterMap { known_version });
                 }
@@ -303,6 +335,15 @@ impl Router {
             if term > route.term || term == route.term && leader == peer {
                 (route.term, route.node, route.fallback_time) = (term, Some(leader), None);
                 route.announced_node = Some(leader);
+            }
+        }
+    }
+
+    /// Call before any request is sent, so that a changed map precedes it on each connection.
+    pub(super) fn send_changed_placements(&mut self, network: &mut dyn Network) {
+        if std::mem::take(&mut self.has_unsent_placements) {
+            for link in self.links.values() {
+                link.send_placements(network, &self.cluster_map, self.placement_rank);
             }
         }
     }

@@ -118,6 +118,14 @@ impl Lane {
         Ok(())
     }
 
+    /// Deletes each former sole voter whose fork no other node has seen, so that it joins without data.
+    pub(super) fn remove_private_forks(&mut self, network: &mut dyn Network) {
+        let forks = self.replicas.iter().filter(|(_, replica)| replica.has_private_fork());
+        for group in Vec::from_iter(forks.map(|(group, _)| *group)) {
+            self.remove_replica(network, group, Membership::default());
+        }
+    }
+
     pub(super) fn remove_replica(
         &mut self,
         network: &mut dyn Network,

@@ -130,7 +130,10 @@ impl Lane {
         let lane = &mut self.state;
         if let Some(map) = lane.info.node.get_map_after(lane.info.map.version) {
             lane.sessions.publish_map(network, &map);
-            lane.info.map = map;
+            let previous_map = std::mem::replace(&mut lane.info.map, map);
+            for replica in self.replicas.values_mut() {
+                replica.handle_map_change(&lane.info, &previous_map);
+            }
         }
         let health = NodeHealth {
             has_damage: self.replicas.values_mut().any(|replica| replica.get_store().has_damage()),
@@ -192,9 +195,11 @@ impl Lane {
         let input_rate = lane.proposal_interval.get_input_rate();
         lane.info.leader_orders.tick(lane.info.now.monotonic, input_rate, &lane.info.map);
         let disconnected_peers = lane.peers.tick(network);
-        for replica in self.replicas.values_mut() {
+        for (group, replica) in &mut self.replicas {
             disconnected_peers.iter().for_each(|peer| replica.handle_peer_disconnection(*peer));
-            replica.tick(&lane.info, &mut lane.peers);
+            let awaits_map = replica.get_raft().is_unproven_sole_voter()
+                && lane.sessions.has_later_peer(&lane.info.map, *group);
+            replica.tick(&lane.info, &mut lane.peers, awaits_map);
         }
         let write_latency = lane.writes.get_latency(lane.info.now.monotonic);
         lane.peers.monitor.tick(
@@ -204,6 +209,7 @@ impl Lane {
         );
         self.fetcher.start_fetches(&lane.info, &mut lane.peers, network, &mut self.replicas);
         if self.tick_count.is_multiple_of(TICKS_PER_SECOND / 4) {
+            self.remove_private_forks(network);
             self.run_periodic_checks();
             self.versions.remove_closed_connections(network);
         }

@@ -1,6 +1,7 @@
 //! Routes each event to a replica, a transfer or the lane itself, after checking the peer's role.
 //!
 //! Only log nodes replicate, and only agents send steps. Any other use closes the connection.
+//! A removed log node is heard only in a group in which it still votes, and is told to delete its replicas.
 
 use tailfold_consensus::answer_for_absent_replica;
 use tailfold_protocol::{
@@ -18,6 +19,16 @@ use crate::replica::Replica;
 
 /// A peer that sends requests and leaves this much of their responses unread is disconnected.
 const MAX_UNREAD_RESPONSE_BYTES: usize = 128 << 20;
+
+/// Returns whether `replica` handles `message` of the removed node `peer`.
+fn admits_removed_node(replica: Option<&Replica>, peer: NodeId, message: &GroupMessage) -> bool {
+    let voters = replica.into_iter().flat_map(|replica| replica.get_raft().list_electorate());
+    match message {
+        GroupMessage::Join { .. } => true,
+        GroupMessage::Report { .. } => false,
+        _ => voters.map(|voter| voter.get_node()).any(|node| node == peer),
+    }
+}
 
 impl Lane {
     pub(super) fn handle_inbound_connection(
@@ -93,7 +104,12 @@ impl Lane {
         let sessions = &mut self.state.sessions;
         let session = sessions.get_session(connection);
         let session = session.unwrap_or(Session { connection, peer, token_hash: None });
+        let is_removed = self.state.info.map.removed_nodes.contains(&peer);
         match (message, peer.role) {
+            (Message::ClusterMap(_), _) if is_removed => {}
+            (Message::Agent { .. }, _) if is_removed => {
+                self.close_connection(network, session, "the node was removed");
+            }
             (Message::Replication(message), Role::Log) => {
                 self.route_replication_message(network, session, message);
             }
@@ -114,7 +130,17 @@ impl Lane {
             (Message::WatchClusterMap { known_version }, _) => {
                 sessions.watch_map(network, connection, known_version, &self.state.info.map);
             }
-            (Message::ClusterMap(map), Role::Log) => self.state.info.node.publish_map(&map),
+            (Message::KnownPlacements(placements), _) => {
+                sessions.set_known_placements(connection, placements);
+            }
+            (Message::ClusterMap(map), Role::Log) => {
+                let own_map = &self.state.info.map;
+                // Links compare only versions, so that peer would never be sent this map.
+                if map.version > own_map.version && map.get_rank() < own_map.get_rank() {
+                    network.send(connection, &Message::ClusterMap(own_map.clone()));
+                }
+                self.state.info.node.publish_map(&map);
+            }
             (Message::ClusterMap(map), _) if sessions.take_map_request(connection) => {
                 self.state.info.node.publish_map(&map);
             }
@@ -139,12 +165,16 @@ impl Lane {
     fn route_replication_message(
         &mut self,
         network: &mut dyn Network,
-        Session { connection, peer, .. }: Session,
+        session @ Session { connection, peer, .. }: Session,
         message: ReplicationMessage,
     ) {
         let lane = &mut self.state;
+        let is_removed = lane.info.map.removed_nodes.contains(&peer);
         match message {
-            ReplicationMessage::Batch { health, is_link_needed, messages, probe } => {
+            ReplicationMessage::Batch { mut health, is_link_needed, messages, probe } => {
+                if is_removed {
+                    health.time_floor = Default::default();
+                }
                 let (source, now) = ((peer, connection), lane.info.now.monotonic);
                 if lane.peers.handle_batch(network, source, now, (health, probe), is_link_needed) {
                     lane.sessions.remove_connection(connection);
@@ -155,7 +185,14 @@ impl Lane {
                         .for_each(|replica| replica.handle_peer_connection(peer));
                 }
                 for (group, message) in messages {
-                    self.route_group_message(network, peer, group, message);
+                    let replica = self.replicas.get(&group);
+                    let notice = replica.and_then(|own| own.build_abandonment_notice(&message));
+                    if let Some(notice) = notice {
+                        self.state.peers.queue_message(peer, group, notice);
+                    }
+                    if !is_removed || admits_removed_node(replica, peer, &message) {
+                        self.route_group_message(network, peer, group, message);
+                    }
                 }
             }
             ReplicationMessage::Transfer(message) => match self.fetcher.find_group(connection) {
@@ -163,6 +200,9 @@ impl Lane {
                     let replica =
                         self.replicas.get_mut(&group).expect("a removal cancels the fetch");
                     self.fetcher.handle_reply(&lane.info, group, replica, message);
+                }
+                None if is_removed => {
+                    self.close_connection(network, session, "the node was removed")
                 }
                 None => self.exports.handle_request(
                     lane.info.now.monotonic,
@@ -231,14 +271,27 @@ impl Lane {
                 let replica = self.find_replica_to_override(session, group);
                 replica.and_then(Replica::force_sole_voter).map(|()| Response::Done)
             }
+            _ if self.lacks_clients_map(session, group) => {
+                Err(Error::NotLeader { group, leader: None })
+            }
             Request::Backup(request) => self.route_backup_request(session, group, request),
-            request if self.replicas.contains_key(&group) => {
+            request if let Some(replica) = self.replicas.get_mut(&group) => {
+                if session.peer != self.state.info.get_node_id() {
+                    replica.record_external_request();
+                }
                 let message = Message::Request { id, group, request };
                 return self.deliver_to_service(network, group, session, message);
             }
             _ => Err(self.explain_absent_replica(group)),
         };
         network.send(session.connection, &Message::Response { id, result });
+    }
+
+    /// Returns whether this node is the sole voter of `group`, and only the client knows of other
+    /// replicas. No quorum would reveal that those have a later history.
+    fn lacks_clients_map(&self, session: Session, group: GroupId) -> bool {
+        self.state.sessions.knows_later_peer(session.connection, &self.state.info.map, group)
+            && self.replicas.get(&group).is_some_and(|own| own.get_raft().is_sole_voter_node())
     }
 
     fn route_backup_request(

@@ -208,6 +208,7 @@ impl Peers {
             let known_version = peer.health.map_or(u64::MAX, |(health, _)| health.map_version);
             if self.lane == map.get_lane(GroupId::METADATA)
                 && known_version.max(peer.sent_map_version) < map.version
+                && !map.removed_nodes.contains(node)
             {
                 peer.sent_map_version = map.version;
                 network.send(link, &Message::ClusterMap(map.clone()));

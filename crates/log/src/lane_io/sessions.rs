@@ -4,7 +4,7 @@ use std::{collections::BTreeMap, sync::Arc};
 
 use tailfold_protocol::{
     ConnectionId, Digest, GroupId, NodeId, Role, Term,
-    cluster::ClusterMap,
+    cluster::{ClusterMap, KnownPlacements},
     machine::{Network, Target},
     message::Message,
     version::FormatVersion,
@@ -19,6 +19,7 @@ struct Connection {
     watched_version: Option<u64>,
     /// The peer is a gateway that was asked for its newer map.
     is_map_requested: bool,
+    known_placements: Option<KnownPlacements>,
 }
 
 #[derive(Default)]
@@ -36,7 +37,13 @@ impl Sessions {
         let session = Session { connection, peer, token_hash: None };
         self.connections.insert(
             connection,
-            Connection { session, owner, watched_version: None, is_map_requested: false },
+            Connection {
+                session,
+                owner,
+                watched_version: None,
+                is_map_requested: false,
+                known_placements: None,
+            },
         );
     }
 
@@ -56,6 +63,32 @@ impl Sessions {
         if let Some(entry) = self.connections.get_mut(&connection) {
             entry.session.token_hash = Some(token_hash);
         }
+    }
+
+    pub fn set_known_placements(&mut self, connection: ConnectionId, placements: KnownPlacements) {
+        if let Some(entry) = self.connections.get_mut(&connection) {
+            entry.known_placements = Some(placements);
+        }
+    }
+
+    /// Returns whether the peer of `connection` has a later map than `map`, in which `group` is placed
+    /// on another node.
+    pub fn knows_later_peer(
+        &self,
+        connection: ConnectionId,
+        map: &ClusterMap,
+        group: GroupId,
+    ) -> bool {
+        let known =
+            self.connections.get(&connection).and_then(|entry| entry.known_placements.as_ref());
+        known.is_some_and(|known| known.has_later_peer(map, group))
+    }
+
+    /// Returns whether [`Self::knows_later_peer`] holds for any authenticated peer.
+    pub fn has_later_peer(&self, map: &ClusterMap, group: GroupId) -> bool {
+        self.connections.iter().any(|(connection, entry)| {
+            self.knows_later_peer(*connection, map, group) && entry.session.find_grant(map).is_ok()
+        })
     }
 
     pub fn watch_map(
@@ -111,7 +144,7 @@ impl Sessions {
 impl Connection {
     /// A client's token may be newer than the map, so a refused watch stays in place.
     fn send_map(&mut self, network: &mut dyn Network, map: &Arc<ClusterMap>) {
-        if self.watched_version.is_some_and(|version| version < map.version)
+        if self.watched_version.is_some_and(|version| version != map.version)
             && self.session.find_grant(map).is_ok()
         {
             self.watched_version = Some(map.version);

@@ -77,18 +77,18 @@ impl NodeState {
         }
     }
 
-    /// Returns the newest map if its version exceeds `version`.
+    /// Returns the newest map unless it has `version`. Its version can be lower if its rank is higher.
     pub fn get_map_after(&self, version: u64) -> Option<Arc<ClusterMap>> {
-        (self.map_version.load(Ordering::Acquire) > version).then(|| self.map.lock().clone())
+        (self.map_version.load(Ordering::Acquire) != version).then(|| self.map.lock().clone())
     }
 
-    /// Passes `map` to every lane, unless the node knows a map that is as new.
+    /// Passes `map` to every lane, unless the node knows a map of at least its rank.
     pub fn publish_map(&self, map: &Arc<ClusterMap>) {
-        if map.version <= self.map_version.load(Ordering::Acquire) {
+        if map.version == self.map_version.load(Ordering::Acquire) {
             return;
         }
         let mut current = self.map.lock();
-        if map.version > current.version {
+        if map.get_rank() > current.get_rank() {
             *current = map.clone();
             self.map_version.store(map.version, Ordering::Release);
             self.lane_wakers.iter().for_each(Waker::wake_by_ref);

@@ -17,7 +17,7 @@ use tailfold_consensus::{FollowerView, RaftNode};
 use tailfold_health::{PeerView, TICKS_PER_SECOND};
 use tailfold_protocol::{
     GroupId, NodeId,
-    replication::{GroupMessage, Membership, MembershipVersion, ReplicaId},
+    replication::{GroupMessage, Membership, MembershipVersion, RaftBody, ReplicaId},
 };
 
 use crate::lane_io::{LaneInfo, Peers};
@@ -202,6 +202,20 @@ impl MembershipPolicy {
         }
     }
 
+    /// A majority that an override has abandoned elects its own leader, and so never asks to join.
+    pub fn build_abandonment_notice(
+        &self,
+        raft: &RaftNode,
+        message: &GroupMessage,
+    ) -> Option<GroupMessage> {
+        let GroupMessage::Raft { message, .. } = message else { return None };
+        let current = raft.get_applied_membership();
+        let is_outsider = matches!(message.body, RaftBody::Heartbeat { .. })
+            && current.version.override_count > 0
+            && current.list_members().all(|member| member.node_index != message.from.node_index);
+        is_outsider.then(|| GroupMessage::Removed { membership: current.clone() })
+    }
+
     /// Returns whether a leader's notice that this node is not in `membership` justifies deleting
     /// the replica.
     pub fn should_accept_removal(
@@ -212,10 +226,11 @@ impl MembershipPolicy {
     ) -> bool {
         let version = raft.get_membership().version;
         let is_placed = lane.get_placement(self.group).contains(&lane.get_node_id());
-        is_leaderless(raft)
-            && raft.get_conflict_index().is_none()
-            && membership.version >= version
-            && (!is_placed || is_abandoned(version, membership.version))
+        let is_abandoned = is_abandoned(version, membership.version);
+        let is_removed = !is_placed && membership.version >= version;
+        raft.get_conflict_index().is_none()
+            && ((is_leaderless(raft) && (is_removed || is_abandoned))
+                || (raft.is_leader() && is_abandoned))
     }
 }
 

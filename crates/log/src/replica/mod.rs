@@ -24,6 +24,7 @@ use tailfold_health::{
 use tailfold_protocol::{
     Error, GroupId, LogIndex, MonotonicTime, NodeId,
     backup::{BackupRequest, BackupStatus},
+    cluster::ClusterMap,
     codec::decode_stored,
     replication::{
         EntryKind, FollowerStatus, GroupMessage, LogEntry, LogPosition, Membership, RaftBody,
@@ -58,6 +59,9 @@ use crate::{
 };
 
 const REDEMPTION_TICKS: u64 = 2 * TICKS_PER_SECOND;
+/// A sole voter that starts without a proof gives peers and gateways this long to bring it a later map.
+/// They dial it several times a second, and their kernels repeat a lost SYN after one second.
+const MAP_COLLECTION_TICKS: u64 = 3 * TICKS_PER_SECOND / 2;
 /// A follower with more unapplied bytes than this would stall clients if it became the leader.
 const MAX_UNAPPLIED_BYTES_TO_LEAD: u64 = 4 << 20;
 
@@ -78,6 +82,8 @@ pub struct Replica {
     load: LoadMeter,
     random: Xoshiro256PlusPlus,
     tick_count: u64,
+    /// The replica started as a sole voter without a proof, and has led no request of another node.
+    is_history_private: bool,
 }
 
 impl Replica {
@@ -89,7 +95,8 @@ impl Replica {
         seed: u64,
     ) -> Result<Self, NodeError> {
         let mut random = Xoshiro256PlusPlus::seed_from_u64(seed);
-        let raft = restore_raft(&lane.node, group, &opened, stored, random.random())?;
+        let mut raft = restore_raft(&lane.node, group, &opened, stored, random.random())?;
+        raft.set_placement(lane.get_placement(group));
         let (service, decode_failure) = restore_service(
             (&lane.node, random.random()),
             group,
@@ -115,6 +122,7 @@ impl Replica {
             load: LoadMeter::default(),
             random,
             tick_count: 0,
+            is_history_private: raft.is_unproven_sole_voter(),
 
             raft,
         })
@@ -131,6 +139,32 @@ impl Replica {
 
     pub fn get_raft(&self) -> &RaftNode {
         &self.raft
+    }
+
+    pub fn handle_map_change(&mut self, lane: &LaneInfo, previous_map: &ClusterMap) {
+        let (placement, own_node) = (lane.get_placement(self.group), [lane.get_node_id()]);
+        self.raft.set_placement(placement);
+        let had_no_witness = previous_map
+            .get_placement(self.group)
+            .is_some_and(|placed| placed.replicas == own_node);
+        let is_own_map = self.host.get_service().get_cluster_map() == Some(&lane.map);
+        if had_no_witness && placement != own_node && !is_own_map {
+            self.raft.repeat_sole_recovery();
+        }
+    }
+
+    pub fn record_external_request(&mut self) {
+        self.is_history_private &= !self.raft.is_leader();
+    }
+
+    /// Returns whether the replica forked from its group, and acknowledged nothing after the fork.
+    pub fn has_private_fork(&self) -> bool {
+        self.is_history_private && self.raft.get_conflict_index().is_some()
+    }
+
+    /// Returns the reply to `message` if it can be from a leader that an override has abandoned.
+    pub fn build_abandonment_notice(&self, message: &GroupMessage) -> Option<GroupMessage> {
+        self.membership.build_abandonment_notice(&self.raft, message)
     }
 
     /// Handles any message but `Removed` and `Report`, which are for the lane.
@@ -236,8 +270,10 @@ impl Replica {
         !has_committing_leader && self.tick_count < TICKS_PER_SECOND
     }
 
-    pub fn tick(&mut self, lane: &LaneInfo, peers: &mut Peers) {
+    /// With `awaits_map`, a client has a later map that names a witness, so no election starts.
+    pub fn tick(&mut self, lane: &LaneInfo, peers: &mut Peers, awaits_map: bool) {
         self.tick_count += 1;
+        self.is_history_private &= self.raft.is_sole_voter_node();
         if self.is_backlogged(lane) {
             lane.node.record_lag(lane.now.monotonic);
         }
@@ -259,7 +295,10 @@ impl Replica {
             self.checkpoints.propose_seal(&mut self.raft, index);
         }
         let view = lane.view_group(self.group, peers);
+        let is_collecting_maps =
+            self.tick_count < MAP_COLLECTION_TICKS && self.raft.is_unproven_sole_voter();
         let candidacy = match self.can_campaign(lane) {
+            _ if awaits_map || is_collecting_maps => Candidacy::Ineligible,
             false if self.must_share_log(lane) => Candidacy::Normal,
             false => Candidacy::Ineligible,
             true if view.placement.first() == Some(&view.node) => Candidacy::Preferred,

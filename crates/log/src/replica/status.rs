@@ -87,7 +87,7 @@ impl StatusSource<'_> {
     }
 
     fn explain_unconfirmed_state(&self, reason: UnconfirmedReason) -> String {
-        let silent_nodes: Vec<_> = (self.list_electorate_nodes())
+        let silent_nodes: Vec<_> = (self.list_electorate_nodes().chain(self.raft.list_witnesses()))
             .filter(|node| self.view.peers.get_health(*node).is_none())
             .map(|node| node.to_string())
             .collect();

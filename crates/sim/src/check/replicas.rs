@@ -3,7 +3,7 @@
 use std::{collections::BTreeMap, path::Path, sync::Arc};
 
 use tailfold_protocol::{
-    GroupId, LogIndex, Term, WorkloadIndex,
+    GroupId, LogIndex, NodeId, Term, WorkloadIndex,
     agent::{AgentMessage, FeedItem},
     codec::{decode_stored, encode_into},
     message::Message,
@@ -29,6 +29,8 @@ pub struct ReplicaMonitor {
     pub restore_count: u64,
     /// The Raft messages that were delivered since a scenario set this.
     pub recorded_messages: Option<Vec<(GroupId, RaftMessage)>>,
+    /// A node that a scenario lets commit entries of its own, as a sole voter from an old disk.
+    pub forked_node: Option<NodeId>,
     leaders: BTreeMap<(GroupId, Term), ReplicaId>,
     entry_hashes: BTreeMap<(GroupId, LogPosition), u64>,
     committed_terms: BTreeMap<(GroupId, LogIndex), Term>,
@@ -95,6 +97,7 @@ impl ReplicaMonitor {
         }
         if let RaftBody::Vote(VoteRequest { committed, .. })
         | RaftBody::VoteResponse(VoteResponse { committed, .. }) = body
+            && self.forked_node != Some(from.get_node())
         {
             self.observe_commit(group, *committed)?;
         }

@@ -8,6 +8,7 @@ mod degradation;
 mod failover;
 mod leader_orders;
 mod membership;
+mod old_histories;
 mod reboots;
 mod restart;
 mod wal_directory;
