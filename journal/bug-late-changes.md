@@ -18,6 +18,9 @@ or skipped two inputs.
   refuses it if a conflicting change has followed. A call that is still running then sends it again, since it overlaps the
   other change. A gateway does so only in a request's first second, because its caller may have left unnoticed.
 
+A late dismissal closed faults that followed it. Its retry must continue an unfinished attempt, so its key cannot be used
+up at its start. A redrive or a dismissal with a key therefore ends with `CompleteRedrive`, and later attempts do nothing.
+
 | Rejected option | Reason |
 |---|---|
 | Read the expected state first | A gateway that is cut off completes that read after the later change |
@@ -31,5 +34,6 @@ a new one. Its caller has seen an unknown outcome, and settles it by repeating t
 **Cost.** One more read of the metadata group for each deployment, and about 30 bytes of its state for each change.
 
 **Tests.** `a_repeated_idempotency_key_has_no_further_effect`, `a_late_transmission_does_not_undo_a_later_change`, and in
-Python `test_a_late_attempt_of_resume_does_not_end_a_later_pause`, `test_retries_a_release_once_when_its_response_is_lost`
-and `test_an_older_gateway_receives_no_retry_of_a_rollback`.
+Python `test_a_late_attempt_of_resume_does_not_end_a_later_pause`, `test_retries_a_release_once_when_its_response_is_lost`,
+`test_a_late_attempt_of_a_dismissal_does_not_close_a_later_fault` and
+`test_an_older_gateway_receives_no_retry_of_a_rollback`.

@@ -14,7 +14,7 @@ from typing import Any
 from urllib.parse import urlsplit
 
 import pytest
-from conftest import COUNTER_MODULE
+from conftest import COUNTER_MODULE, wait_until
 
 from tailfold import Client, Record, TailfoldError
 
@@ -194,6 +194,20 @@ def test_a_late_attempt_of_resume_does_not_end_a_later_pause(
         connection.sendall(proxy.request_bytes)
         assert connection.recv(1 << 16).startswith(b"HTTP/1.1 204")
     assert client.get_pause(app, "a")
+
+
+def test_a_late_attempt_of_a_dismissal_does_not_close_a_later_fault(
+    client: Client, cluster: dict[str, Any], app: str, proxy: BreakingProxy
+) -> None:
+    client.deploy(app, COUNTER_MODULE.read_bytes(), output_bytes_per_input=1, on_limit="reject")
+    with Client(proxy.url, cluster["token"]) as proxied_client:
+        assert proxied_client.dismiss_faults(app) == 0
+    client.append(app, "a", b"x")
+    wait_until(lambda: list(client.list_faults(app)))
+    with socket.create_connection(("127.0.0.1", proxy.upstream_port)) as connection:
+        connection.sendall(proxy.request_bytes)
+        assert connection.recv(1 << 16).startswith(b"HTTP/1.1 200")
+    assert client.dismiss_faults(app) == 1
 
 
 def test_retries_a_release_once_when_its_response_is_lost(

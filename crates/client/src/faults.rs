@@ -21,6 +21,7 @@ use tailfold_protocol::{
     pause::Incident,
     records::{InputBatch, InputRecord, OutputBody, OutputRecord},
     shard::{LogKind, ShardRequest, ShardResponse, WorkloadInfo, WorkloadQuery},
+    version::FormatVersion,
 };
 
 use crate::Client;
@@ -370,7 +371,24 @@ impl Client {
             key: selection.key.clone(),
             is_dismissal,
         };
-        let app = self.apply_change(change, actor).await?.find_application(app_name)?;
+        let map = self.apply_change(change, actor.clone()).await?;
+        let app = map.find_application(app_name)?;
+        // A retry continues an unfinished attempt. After a finished one, it would close later faults.
+        let has_identity =
+            self.idempotency_key.is_some() && map.active_version >= FormatVersion::V4;
+        let completion = Change::CompleteRedrive {
+            app: app_name.to_owned(),
+            key: selection.key.clone(),
+            is_dismissal,
+        };
+        if has_identity
+            && self
+                .fetch_change_result(&self.begin_change(actor.clone()), &completion)
+                .await?
+                .is_some()
+        {
+            return Ok(RedriveSummary::default());
+        }
         let close_workload = |info| async move {
             FaultScanner::open(self.clone(), info, selection.scans_history)
                 .await?
@@ -385,6 +403,9 @@ impl Client {
             summary.input_count += part.input_count;
             summary.expired_count += part.expired_count;
             summary.waiting_count += part.waiting_count;
+        }
+        if has_identity {
+            self.apply_change(completion, actor).await?;
         }
         Ok(summary)
     }

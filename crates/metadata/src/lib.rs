@@ -274,6 +274,7 @@ fn authorize_request(
                 | Change::Promote { app, .. }
                 | Change::Rollback { app, .. }
                 | Change::IssueDirective { app, .. }
+                | Change::CompleteRedrive { app, .. }
                 | Change::RecordRedrive { app, .. } => {
                     session.authorize_action(map, Action::Administer, Scope::Application(app))?;
                 }

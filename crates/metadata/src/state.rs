@@ -69,6 +69,7 @@ impl MetadataState {
             Change::RecordRedrive { app, key, is_dismissal } => {
                 return describe_redrive(&map, app, key.as_deref(), *is_dismissal).map(Some);
             }
+            Change::CompleteRedrive { .. } => return Ok(None),
             Change::RegisterNode { node, info } => register_node(&mut map, *node, info)?,
             Change::SetDraining { node, is_draining } => {
                 let info = map.nodes.get_mut(node).ok_or_else(|| build_not_found_error(*node))?;

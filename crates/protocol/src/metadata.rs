@@ -49,7 +49,7 @@ pub struct ExpectedState {
 }
 
 impl ExpectedState {
-    /// Returns `None` if `change` is neither a release nor a directive.
+    /// Returns `None` if `change` is no release, directive or end of a redrive.
     pub fn from_map(map: &ClusterMap, change: &Change) -> Option<Self> {
         change.get_app_name()?;
         Some(change.find_application(map).map_or_else(Self::default, |app| {
@@ -157,10 +157,16 @@ pub enum Change {
     EndRestorePause,
     /// Lets a restored cluster process its inputs and messages while it still holds its timers.
     StartRestoreDrain,
+    /// Has no effect. Its id marks the end of a redrive or a dismissal that has an idempotency key.
+    CompleteRedrive {
+        app: String,
+        key: Option<String>,
+        is_dismissal: bool,
+    },
 }
 
 impl Change {
-    /// Returns the application of a release or a directive, if `map` has it.
+    /// Returns the application of a change that has an [`ExpectedState`], if `map` has it.
     pub fn find_application(&self, map: &ClusterMap) -> Option<AppId> {
         map.find_application(self.get_app_name()?).ok()
     }
@@ -170,6 +176,7 @@ impl Change {
             Self::Deploy { app, .. }
             | Self::Promote { app, .. }
             | Self::Rollback { app, .. }
+            | Self::CompleteRedrive { app, .. }
             | Self::IssueDirective { app, .. } => Some(app),
             _ => None,
         }

@@ -215,7 +215,8 @@ class Client:
         or left open those of timers that precede an unprocessed input.
         """
         path = _build_path(app, None, "/redrive", key=key, all=scan_history)
-        summary = json.loads(self._send_request("POST", path, None, _SCAN_TIMEOUT_S))
+        response = self._send_request("POST", path, None, _SCAN_TIMEOUT_S, _build_key_header())
+        summary = json.loads(response)
         if expired_count := summary["expired_count"]:
             message = f"{expired_count} faults of {app} are past the audit horizon: not redriven"
             warnings.warn(message, RuntimeWarning, stacklevel=2)
@@ -224,7 +225,7 @@ class Client:
     def dismiss_faults(self, app: str, key: str | None = None) -> int:
         """Closes each open fault without appending its input. Returns their number."""
         path = _build_path(app, None, "/rejections", key=key)
-        response = self._send_request("DELETE", path, None, _SCAN_TIMEOUT_S)
+        response = self._send_request("DELETE", path, None, _SCAN_TIMEOUT_S, _build_key_header())
         return _count_closed_faults(app, json.loads(response))
 
     def append(

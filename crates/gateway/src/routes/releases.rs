@@ -234,19 +234,15 @@ pub(super) async fn list_faults(
 )]
 pub(super) async fn redrive_faults(
     caller: Caller,
+    change_key: ChangeKey,
     Path(AppPath { app }): Path<AppPath>,
     Query(parameters): Query<FaultParameters>,
     request: Request,
 ) -> Result<Json<RedriveSummary>, ApiError> {
     caller.authorize_prefix(Action::Administer, &app, "").await?;
     caller.refuse_body(request).await?;
-    Ok(Json(
-        caller
-            .gateway
-            .audit_client
-            .redrive_faults(&app, &parameters.into(), caller.get_actor())
-            .await?,
-    ))
+    let client = change_key.bind_client(&caller.gateway.audit_client);
+    Ok(Json(client.redrive_faults(&app, &parameters.into(), caller.get_actor()).await?))
 }
 
 /// Close each open fault without appending its input again
@@ -256,17 +252,13 @@ pub(super) async fn redrive_faults(
 )]
 pub(super) async fn dismiss_faults(
     caller: Caller,
+    change_key: ChangeKey,
     Path(AppPath { app }): Path<AppPath>,
     Query(parameters): Query<FaultParameters>,
     request: Request,
 ) -> Result<Json<RedriveSummary>, ApiError> {
     caller.authorize_prefix(Action::Administer, &app, "").await?;
     caller.refuse_body(request).await?;
-    Ok(Json(
-        caller
-            .gateway
-            .audit_client
-            .dismiss_faults(&app, &parameters.into(), caller.get_actor())
-            .await?,
-    ))
+    let client = change_key.bind_client(&caller.gateway.audit_client);
+    Ok(Json(client.dismiss_faults(&app, &parameters.into(), caller.get_actor()).await?))
 }
