@@ -6,6 +6,8 @@
 //!   recent authenticated request are closed, and further ones wait in the listen backlog.
 //! - A connection closes with a lingering close. Closing a socket with unread data sends a reset,
 //!   which would destroy an early response, such as a 413, before the client reads it.
+//! - An HTTP/1.0 connection is reset unless its response is complete, also if the process is killed.
+//!   Its stream ends with the connection, so a proxy would take a regular close for that end.
 
 use std::{
     sync::{Arc, Weak},
@@ -137,10 +139,12 @@ async fn serve_socket(
     // This fails only if the peer has already closed the socket.
     let _ = configure_socket(&socket);
     let Some(acceptor) = acceptor else {
-        return serve_stream(socket, handler, shutdown).await;
+        return serve_stream(socket, |socket| socket, handler, shutdown).await;
     };
     match timeout(HANDSHAKE_TIMEOUT, acceptor.accept(socket)).await {
-        Ok(Ok(stream)) => serve_stream(stream, handler, shutdown).await,
+        Ok(Ok(stream)) => {
+            serve_stream(stream, |stream| stream.get_ref().0, handler, shutdown).await
+        }
         Ok(Err(error)) => tracing::debug!(%error, "the TLS handshake failed"),
         Err(_) => tracing::debug!("the TLS handshake timed out"),
     }
@@ -156,8 +160,9 @@ fn configure_socket(socket: &TcpStream) -> rustix::io::Result<()> {
     sockopt::set_socket_keepalive(socket, true)
 }
 
-async fn serve_stream(
-    stream: impl AsyncRead + AsyncWrite + Unpin,
+async fn serve_stream<S: AsyncRead + AsyncWrite + Unpin>(
+    stream: S,
+    get_socket: fn(&S) -> &TcpStream,
     handler: (Services, Weak<ConnectionActivity>),
     shutdown: ShutdownSignal,
 ) {
@@ -171,15 +176,25 @@ async fn serve_stream(
         Some(kafka) => {
             Box::pin(kafka.serve_connection(stream, handler.1, shutdown.wait_until_set())).await
         }
-        None => serve_connection(stream, handler, shutdown).await,
+        None => serve_connection(stream, get_socket, handler, shutdown).await,
     }
 }
 
-async fn serve_connection(
-    mut stream: impl AsyncRead + AsyncWrite + Unpin,
+/// Sets whether closing `socket` sends a reset and discards the unsent data.
+fn set_reset_on_close(socket: &TcpStream, is_enabled: bool) {
+    // This fails only if the peer has already closed the socket.
+    let _ = sockopt::set_socket_linger(socket, is_enabled.then_some(Duration::ZERO));
+}
+
+async fn serve_connection<S: AsyncRead + AsyncWrite + Unpin>(
+    mut stream: BufReader<S>,
+    get_socket: fn(&S) -> &TcpStream,
     (services, activity): (Services, Weak<ConnectionActivity>),
     shutdown: ShutdownSignal,
 ) {
+    // A request line that has not arrived whole counts as HTTP/1.0.
+    let request_line = stream.buffer().split(|byte| *byte == b'\n').next().unwrap_or_default();
+    set_reset_on_close(get_socket(stream.get_ref()), !request_line.ends_with(b" HTTP/1.1\r"));
     let (router, gateway) = (&TowerToHyperService::new(services.router), services.gateway.as_ref());
     let service = service_fn(move |request: hyper::Request<hyper::body::Incoming>| {
         let mut request = request.map(Body::new);
@@ -196,17 +211,24 @@ async fn serve_connection(
         .timer(TokioTimer::new())
         .header_read_timeout(HEADER_TIMEOUT)
         .serve_connection(TokioIo::new(&mut stream), service);
-    let result = tokio::select! {
-        result = &mut connection => result,
+    let (result, is_stopping) = tokio::select! {
+        result = &mut connection => (result, false),
         () = shutdown.wait_until_set() => {
             std::pin::Pin::new(&mut connection).graceful_shutdown();
-            let _ = connection.await;
-            return;
+            ((&mut connection).await, true)
         }
     };
     drop(connection);
     if let Err(error) = result {
         tracing::debug!(%error, "the HTTP connection failed");
+        // The response's body has failed.
+        if error.is_user() && sockopt::socket_linger(get_socket(stream.get_ref())) != Ok(None) {
+            return;
+        }
+    }
+    set_reset_on_close(get_socket(stream.get_ref()), false);
+    if is_stopping {
+        return;
     }
     let discard_input = async {
         let _ = stream.shutdown().await;
