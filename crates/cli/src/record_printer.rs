@@ -102,11 +102,15 @@ impl RecordPrinter {
         }
     }
 
-    pub fn flush_lines(&mut self) -> anyhow::Result<()> {
+    pub fn take_lines(&mut self) -> Vec<u8> {
         match self {
-            Self::Text(text) => write_stdout(std::mem::take(text).as_bytes()),
-            Self::Json(encoder) => write_stdout(&encoder.take_lines()),
+            Self::Text(text) => std::mem::take(text).into_bytes(),
+            Self::Json(encoder) => encoder.take_lines(),
         }
+    }
+
+    pub fn flush_lines(&mut self) -> anyhow::Result<()> {
+        write_stdout(&self.take_lines())
     }
 }
 

@@ -6,7 +6,7 @@ use anyhow::Context;
 use tailfold_client::{Cursor, Start, SubscribeOptions};
 use tailfold_transport::files;
 
-use crate::{connection::ClusterArguments, record_printer::PrinterArguments};
+use crate::{connection::ClusterArguments, pipe::deliver_lines, record_printer::PrinterArguments};
 
 /// The size of the outputs after which stdout is flushed and the cursor is saved.
 const CHUNK_BYTES: usize = 4 << 20;
@@ -84,9 +84,11 @@ pub async fn run_command(arguments: Arguments) -> anyhow::Result<()> {
     loop {
         // The cursor is saved after its outputs are printed, so a crash can repeat but not lose one.
         printer.write_cursor(&cursor);
-        printer.flush_lines()?;
         if let Some(path) = &arguments.cursor_file {
+            deliver_lines(&printer.take_lines())?;
             files::replace_file(path, &format!("{cursor}\n"))?;
+        } else {
+            printer.flush_lines()?;
         }
         if remaining_count == 0 || end.as_ref().is_some_and(|end| cursor.has_reached(end)) {
             return Ok(());
@@ -107,7 +109,8 @@ pub async fn run_command(arguments: Arguments) -> anyhow::Result<()> {
             cursor.set_position(batch.shard, batch.get_position(next_sequence));
             size_bytes += batch.outputs.get_size_bytes();
             if size_bytes < CHUNK_BYTES && remaining_count > 0 {
-                next_batch = subscription.try_next_batch()?;
+                // A `resume_cursor` follows the buffered outputs. The next call repeats the error.
+                next_batch = subscription.try_next_batch().unwrap_or(None);
             }
         }
     }

@@ -240,7 +240,8 @@ impl SubscriptionLines {
             }
             size_bytes += batch.outputs.get_size_bytes();
             if size_bytes < CHUNK_BYTES {
-                next_batch = self.subscription.try_next_batch()?;
+                // A `resume_cursor` follows the encoded outputs. The next call repeats the error.
+                next_batch = self.subscription.try_next_batch().unwrap_or(None);
             }
         }
         self.encoder.write_cursor(self.subscription.get_cursor());
