@@ -8,13 +8,17 @@ use base64::{Engine, engine::general_purpose::URL_SAFE_NO_PAD};
 use serde::{Deserialize, Serialize};
 use tailfold_protocol::{
     AppId, Error, GroupId, OutputSequence, codec,
-    history::{BranchId, OutputPosition},
+    history::{BranchId, Epoch, OutputPosition},
 };
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
 /// The format of release 0.1, which has only sequences.
 const FORMAT_WITHOUT_HISTORY: u8 = 1;
 const FORMAT_WITH_HISTORY: u8 = 2;
+/// Used only if a position has epochs, because release 0.3 cannot parse it.
+const FORMAT_WITH_EPOCHS: u8 = 3;
+/// Bounds the text, which is part of a URL. Each shard keeps at least its last epoch.
+const MAX_EPOCH_COUNT: usize = 512;
 
 /// The position in each subscribed shard. It is valid for one cluster, application and key
 /// prefix: with another prefix, it would skip the earlier outputs of the added workloads.
@@ -25,6 +29,9 @@ pub struct Cursor {
     /// The branch of each element of `positions` that has one.
     #[serde(default)]
     histories: BTreeMap<GroupId, BranchId>,
+    /// The epochs of each element of `positions` that has any.
+    #[serde(default)]
+    epochs: BTreeMap<GroupId, Vec<Epoch>>,
 }
 
 impl Cursor {
@@ -32,7 +39,12 @@ impl Cursor {
     pub fn new(cluster_id: &str, app: AppId, key_prefix: &str) -> Self {
         let app_hash = xxh3_64_with_seed(cluster_id.as_bytes(), app.0.into());
         let scope = xxh3_64_with_seed(key_prefix.as_bytes(), app_hash) as u32;
-        Self { scope, positions: BTreeMap::new(), histories: BTreeMap::new() }
+        Self {
+            scope,
+            positions: BTreeMap::new(),
+            histories: BTreeMap::new(),
+            epochs: BTreeMap::new(),
+        }
     }
 
     pub(crate) fn has_same_scope(&self, other: &Self) -> bool {
@@ -41,18 +53,24 @@ impl Cursor {
 
     pub fn get_position(&self, shard: GroupId) -> Option<OutputPosition> {
         let history = self.histories.get(&shard).copied();
-        Some(OutputPosition { sequence: *self.positions.get(&shard)?, history })
+        let epochs = self.epochs.get(&shard).cloned().unwrap_or_default();
+        Some(OutputPosition { sequence: *self.positions.get(&shard)?, history, epochs })
     }
 
     /// Moves the position in `shard`. To resume after one output of a batch, pass
     /// `batch.get_position(output.sequence + 1)` to a copy of the cursor from before the batch.
     pub fn set_position(&mut self, shard: GroupId, position: OutputPosition) {
-        let OutputPosition { sequence, history } = position;
+        let OutputPosition { sequence, history, epochs } = position;
         self.positions.insert(shard, sequence);
         match history {
             Some(history) => self.histories.insert(shard, history),
             None => self.histories.remove(&shard),
         };
+        if epochs.is_empty() {
+            self.epochs.remove(&shard);
+        } else {
+            self.epochs.insert(shard, epochs);
+        }
     }
 
     /// Returns the later position of each shard. The merged cursors of all partitions resume any
@@ -85,9 +103,13 @@ impl Cursor {
         match content.split_first().filter(|_| compute_checksum(content) == *checksum)? {
             (&FORMAT_WITHOUT_HISTORY, fields) => {
                 let (scope, positions) = codec::decode_value(fields).ok()?;
-                Some(Self { scope, positions, histories: BTreeMap::new() })
+                Some(Self { scope, positions, histories: BTreeMap::new(), epochs: BTreeMap::new() })
             }
-            (&FORMAT_WITH_HISTORY, fields) => codec::decode_value(fields).ok(),
+            (&FORMAT_WITH_HISTORY, fields) => {
+                let (scope, positions, histories) = codec::decode_value(fields).ok()?;
+                Some(Self { scope, positions, histories, epochs: BTreeMap::new() })
+            }
+            (&FORMAT_WITH_EPOCHS, fields) => codec::decode_value(fields).ok(),
             _ => None,
         }
     }
@@ -99,7 +121,21 @@ fn compute_checksum(bytes: &[u8]) -> [u8; 4] {
 
 impl fmt::Display for Cursor {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let mut bytes = codec::encode_value(&(FORMAT_WITH_HISTORY, self));
+        let mut bytes = if self.epochs.is_empty() {
+            codec::encode_value(&(
+                FORMAT_WITH_HISTORY,
+                self.scope,
+                &self.positions,
+                &self.histories,
+            ))
+        } else {
+            let (mut cursor, max_count) =
+                (self.clone(), (MAX_EPOCH_COUNT / self.epochs.len()).max(1));
+            for epochs in cursor.epochs.values_mut() {
+                epochs.drain(..epochs.len().saturating_sub(max_count));
+            }
+            codec::encode_value(&(FORMAT_WITH_EPOCHS, cursor))
+        };
         bytes.extend(compute_checksum(&bytes));
         formatter.write_str(&URL_SAFE_NO_PAD.encode(bytes))
     }
@@ -139,7 +175,12 @@ mod tests {
         let mut cursor = create_cursor([0, 300, u64::MAX]);
         assert_eq!(cursor.to_string().parse().as_ref(), Ok(&cursor));
         let history = Some(BranchId::default().create_successor(Default::default(), u32::MAX));
-        cursor.set_position(GroupId(1), OutputPosition { sequence: OutputSequence(7), history });
+        let mut position =
+            OutputPosition { sequence: OutputSequence(7), history, epochs: Vec::new() };
+        cursor.set_position(GroupId(1), position.clone());
+        assert_eq!(cursor.to_string().parse().as_ref(), Ok(&cursor));
+        position.epochs = vec![Epoch::default(); 2];
+        cursor.set_position(GroupId(2), position);
         let text = cursor.to_string();
         assert_eq!(text.parse(), Ok(cursor));
         for index in 0..text.len() {
@@ -166,7 +207,13 @@ mod tests {
         cursor.histories.insert(GroupId(1), BranchId::default());
         let corpus = [
             codec::encode_value(&without_history),
-            codec::encode_value(&(FORMAT_WITH_HISTORY, &cursor)),
+            codec::encode_value(&(
+                FORMAT_WITH_HISTORY,
+                cursor.scope,
+                &cursor.positions,
+                &cursor.histories,
+            )),
+            codec::encode_value(&(FORMAT_WITH_EPOCHS, &cursor)),
         ];
         tailfold_fuzz::fuzz_parser(&corpus, |bytes| {
             let text = URL_SAFE_NO_PAD.encode([bytes, &compute_checksum(bytes)].concat());

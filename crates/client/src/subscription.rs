@@ -97,7 +97,7 @@ impl Inbox {
             }
             Err(_) if !is_current && state.start_positions.len() == self.share.shard_count => {}
             Err(Error::PositionLost { shard, resume, .. }) => {
-                state.start_positions.entry(shard).or_insert(resume);
+                state.start_positions.entry(shard).or_insert_with(|| resume.clone());
                 state.resume_positions.insert(shard, resume);
             }
             Err(error) => drop(state.error.get_or_insert(error)),
@@ -138,8 +138,8 @@ impl InboxState {
             return None;
         }
         let mut cursor = cursor.clone();
-        for (&shard, &resume) in &self.resume_positions {
-            cursor.set_position(shard, resume);
+        for (&shard, resume) in &self.resume_positions {
+            cursor.set_position(shard, resume.clone());
         }
         let shards = self.resume_positions.keys().copied().collect();
         Some(Error::HistoryLost { shards, resume_cursor: cursor.to_string() })
@@ -157,7 +157,7 @@ impl InboxState {
         if chunk.outputs.is_empty()
             && let Some(previous) = self.chunks.iter_mut().rfind(|other| other.shard == chunk.shard)
         {
-            (previous.next_sequence, previous.history) = (chunk.next_sequence, chunk.history);
+            *previous = OutputChunk { outputs: std::mem::take(&mut previous.outputs), ..chunk };
         } else {
             self.charge.resize(self.charge.get_size_bytes() + chunk.outputs.get_size_bytes());
             self.chunks.push_back(chunk);
@@ -305,7 +305,8 @@ impl Subscription {
         Ok(self.consume_chunk(chunk))
     }
 
-    /// Returns the next batch if one has been received.
+    /// Returns the next batch if one has been received. Each later call repeats an error. Process
+    /// the earlier batches before you resume, because the cursors follow them.
     pub fn try_next_batch(&mut self) -> Result<Option<OutputChunk>, Error> {
         let chunk = self.inbox.lock_state().pop_result(&self.cursor).transpose()?;
         Ok(chunk.map(|chunk| self.consume_chunk(chunk)))

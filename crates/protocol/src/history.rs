@@ -22,18 +22,30 @@ impl BranchId {
     }
 }
 
+/// Starts where a known rewind has left an earlier history. Every history starts in the default.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Epoch {
+    pub started_at: Timestamp,
+    /// A dense sequence.
+    pub first_sequence: OutputSequence,
+}
+
 /// The position of a subscriber in one shard.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct OutputPosition {
     /// The subscriber has passed every output with a lower sequence.
     pub sequence: OutputSequence,
     /// The branch of the last output before `sequence`, or a later one. `None` in a position from
     /// release 0.1, which a shard can check only against the rewinds that it knows of.
     pub history: Option<BranchId>,
+    /// The last few epochs, through that of `sequence` or a later one. They locate the fork for a
+    /// history that lacks some. Empty before the first rewind.
+    #[serde(default, with = "crate::version::since_v4")]
+    pub epochs: Vec<Epoch>,
 }
 
 impl From<OutputSequence> for OutputPosition {
     fn from(sequence: OutputSequence) -> Self {
-        Self { sequence, history: None }
+        Self { sequence, history: None, epochs: Vec::new() }
     }
 }

@@ -11,7 +11,7 @@ use crate::{
     cluster::Retention,
     deployment::{Boundary, Deployment},
     fault::FaultRange,
-    history::{BranchId, OutputPosition},
+    history::{BranchId, Epoch, OutputPosition},
     kafka::{KafkaCommand, KafkaQuery, KafkaResponse},
     origin::{InputOrigin, Redrive},
     pause::{ApplicationStatus, Incident, Pause, Skip},
@@ -167,7 +167,7 @@ pub enum LogKind {
 }
 
 /// The first output of a subscription to one shard.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum SubscriptionStart {
     /// The oldest retained output.
     Earliest,
@@ -199,12 +199,14 @@ pub enum ShardResponse {
     Deployments(Vec<Deployment>),
     Workloads(Vec<WorkloadInfo>),
     Status(Box<ShardStatus>),
-    /// `next_sequence` and `history` are the [`OutputPosition`] after `outputs`.
+    /// `next_sequence`, `history` and `epochs` are the [`OutputPosition`] after `outputs`.
     Subscription {
         outputs: KeyedOutputBatch,
         next_sequence: OutputSequence,
         #[serde(default, with = "crate::version::since_v2")]
         history: Option<BranchId>,
+        #[serde(default, with = "crate::version::since_v4")]
+        epochs: Vec<Epoch>,
     },
     Keys(Vec<KeyStatus>),
     NotProcessed,

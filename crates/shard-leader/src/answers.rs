@@ -96,8 +96,9 @@ pub fn select_answer(
         }
         ShardRequest::Subscribe { app, key_prefix, start, credit_bytes } => {
             let outputs = state.get_readable_outputs(store, describer.get_horizon_start());
-            let shard = (describer.context.group, &state.history, outputs);
-            let from = state.kafka.watermarks.resolve_start(shard, *app, *start)?;
+            let shard = (describer.context.group, outputs);
+            let from =
+                state.resolve_subscription_start(shard, (*app, key_prefix), start.clone())?;
             let (app, key_prefix, credit_bytes) = (*app, key_prefix.clone(), *credit_bytes);
             return Ok(Answer::Subscribe { app, key_prefix, from, credit_bytes });
         }

@@ -266,6 +266,7 @@ impl ShardState {
         self.horizon_start = self.horizon_start.max(horizon_start);
         self.key_expiry = self.compute_key_expiry(self.time);
         store.set_times(self.time, self.horizon_start, self.key_expiry);
+        store.set_trim_limit(self.find_trim_limit(self.horizon_start));
     }
 
     /// Returns the value of `key_expiry` in an entry at `time`.
@@ -481,6 +482,16 @@ impl ShardState {
             (workload.snapshots.latest_offset..=input_tail).contains(&position.next_input_offset),
             "{position:?} precedes the snapshot or follows input_tail={input_tail}"
         );
+        if output_count > 0 && self.active_version >= FormatVersion::V4 {
+            let start = self.next_output_sequence;
+            self.kafka.watermarks.begin_runs(start);
+            workload.output_runs.record_outputs(
+                start..start + output_count,
+                self.time,
+                self.retention.audit_horizon,
+                || self.output_times.find_first_unexpired(self.horizon_start),
+            );
+        }
         let (time_ms, is_v3) =
             (self.time.get_unsigned_millis(), self.active_version >= FormatVersion::V3);
         for (output_index, output) in (0..).zip(step.decode_outputs().map_while(Result::ok)) {

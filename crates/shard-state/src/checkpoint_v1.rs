@@ -192,6 +192,7 @@ impl From<WorkloadV1> for Workload {
             boundaries: stored.boundaries,
             key_bounds: None,
             timers: None,
+            output_runs: Default::default(),
             input_digests: Default::default(),
             revision: Default::default(),
             control: None,

@@ -20,6 +20,7 @@ mod kafka;
 mod keys;
 mod lineage;
 mod logged_step;
+mod output_runs;
 mod output_times;
 mod prediction;
 mod producers;

@@ -12,19 +12,22 @@
 //! - Branch ids and epoch start times increase strictly, and first sequences never decrease.
 //! - Only the last branch can have no outputs.
 
-use std::{collections::VecDeque, ops::Range};
+use std::{collections::VecDeque, iter::once, ops::Range};
 
 use serde::{Deserialize, Serialize};
 use tailfold_protocol::{
     Error, GroupId, InputOffset, OutputSequence, Timestamp,
-    history::{BranchId, OutputPosition},
+    history::{BranchId, Epoch, OutputPosition},
     records::{KeyedOutput, KeyedOutputBatch},
     replication::ReplicaId,
     shard::{ShardResponse, SubscriptionStart},
+    version::FormatVersion,
 };
 
 /// A receipt is awaited for seconds, so older gaps have no use.
 const MAX_TIME_GAP_COUNT: usize = 64;
+/// A position that shares none of its epochs with this history resumes at the first output.
+const MAX_POSITION_EPOCH_COUNT: usize = 8;
 
 #[derive(Debug, Default, Serialize, Deserialize)]
 pub struct Lineage {
@@ -47,17 +50,23 @@ struct Branch {
     first_sequence: OutputSequence,
 }
 
-#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
-struct Epoch {
-    started_at: Timestamp,
-    first_sequence: OutputSequence,
-}
-
 /// The dense sequences of a shard's first readable output and of its next one.
 #[derive(Clone, Copy)]
 pub struct OutputRange {
     pub first: OutputSequence,
     pub tail: OutputSequence,
+}
+
+/// Omits what a gateway of the release of `active_version` could not parse in a cursor.
+pub(crate) fn restrict_position(
+    position: OutputPosition,
+    active_version: FormatVersion,
+) -> OutputPosition {
+    if active_version >= FormatVersion::V4 {
+        position
+    } else {
+        OutputPosition { epochs: Vec::new(), ..position }
+    }
 }
 
 impl Lineage {
@@ -138,12 +147,24 @@ impl Lineage {
         sequence + epoch.map_or(0, |epoch| epoch.started_at.get_unsigned_micros())
     }
 
+    /// Returns the public sequence after the output that precedes the dense sequence `end`. An epoch
+    /// that starts at `end` must not move it.
+    pub(crate) fn get_public_end(&self, end: OutputSequence) -> OutputSequence {
+        (end.0.checked_sub(1))
+            .map_or(end, |last| self.get_public_sequence(OutputSequence(last)) + 1)
+    }
+
     /// Returns the position of a subscriber that has passed the dense sequences below `sequence`.
     pub fn get_position(&self, sequence: OutputSequence) -> OutputPosition {
         let previous = self.branches[..self.count_branches_before(sequence)].last();
         let id = previous.map(|branch| branch.id).unwrap_or_default();
         let history = (!self.branches.is_empty()).then_some(id);
-        OutputPosition { sequence: self.get_public_sequence(sequence), history }
+        let epoch_count = self.epochs.partition_point(|epoch| epoch.first_sequence <= sequence);
+        let origin = (1..MAX_POSITION_EPOCH_COUNT).contains(&epoch_count).then(Epoch::default);
+        let recent =
+            &self.epochs[epoch_count.saturating_sub(MAX_POSITION_EPOCH_COUNT)..epoch_count];
+        let epochs = origin.into_iter().chain(recent.iter().copied()).collect();
+        OutputPosition { sequence: self.get_public_sequence(sequence), history, epochs }
     }
 
     /// Returns a subscription's response. The arguments have dense sequences.
@@ -151,6 +172,7 @@ impl Lineage {
         &self,
         mut outputs: KeyedOutputBatch,
         next_sequence: OutputSequence,
+        active_version: FormatVersion,
     ) -> ShardResponse {
         if !self.epochs.is_empty() {
             for output in std::mem::take(&mut outputs).iter() {
@@ -159,8 +181,9 @@ impl Lineage {
                 outputs.push(&KeyedOutput { sequence, ..output });
             }
         }
-        let OutputPosition { sequence: next_sequence, history } = self.get_position(next_sequence);
-        ShardResponse::Subscription { outputs, next_sequence, history }
+        let OutputPosition { sequence: next_sequence, history, epochs } =
+            restrict_position(self.get_position(next_sequence), active_version);
+        ShardResponse::Subscription { outputs, next_sequence, history, epochs }
     }
 
     /// Returns the dense sequence at which a subscription to `shard` starts.
@@ -170,7 +193,7 @@ impl Lineage {
         start: SubscriptionStart,
         OutputRange { first, tail }: OutputRange,
     ) -> Result<OutputSequence, Error> {
-        let OutputPosition { sequence: requested, history } = match start {
+        let OutputPosition { sequence: requested, history, epochs } = match start {
             SubscriptionStart::Earliest => return Ok(first),
             SubscriptionStart::Latest => return Ok(tail),
             SubscriptionStart::At(sequence) => sequence.into(),
@@ -189,6 +212,7 @@ impl Lineage {
         let forks = [
             history.and_then(|id| self.find_fork(id, sequence)),
             epoch_end.filter(|end| sequence > *end),
+            self.find_epoch_fork(&epochs, requested),
         ];
         // Nothing says where the history of a position past the tail left this one.
         match forks.into_iter().flatten().min().or((sequence > tail).then_some(first)) {
@@ -212,6 +236,26 @@ impl Lineage {
         } else {
             Some(end.unwrap_or_default().min(sequence))
         }
+    }
+
+    /// Returns the sequence from which this history differs from one with `epochs`, if it lacks the
+    /// epoch of `requested`. That rewind can have left this history at any earlier sequence, which
+    /// the start times of its branches do not show.
+    fn find_epoch_fork(
+        &self,
+        epochs: &[Epoch],
+        requested: OutputSequence,
+    ) -> Option<OutputSequence> {
+        let own_epochs = || once(Epoch::default()).chain(self.epochs.iter().copied());
+        let Some(index) = epochs.iter().rposition(|epoch| own_epochs().any(|own| own == *epoch))
+        else {
+            // The fork precedes the epochs that the position names.
+            return epochs.first().map(|_| OutputSequence(0));
+        };
+        let Epoch { started_at, first_sequence } = *epochs.get(index + 1)?;
+        let own_next = own_epochs().skip_while(|own| *own != epochs[index]).nth(1);
+        (requested >= first_sequence + started_at.get_unsigned_micros())
+            .then(|| own_next.map_or(first_sequence, |own| own.first_sequence.min(first_sequence)))
     }
 
     fn count_branches_before(&self, sequence: OutputSequence) -> usize {
@@ -266,7 +310,7 @@ mod tests {
                 let resolve = |position: OutputPosition| {
                     lineage.resolve_start(GroupId(0), position.into(), get_range(&outputs))
                 };
-                let result = resolve(*position);
+                let result = resolve(position.clone());
                 let is_intact = common_count == consumed.len();
                 // A position at the start of a lost epoch is refused although it is intact.
                 assert!(
@@ -285,6 +329,58 @@ mod tests {
     #[test]
     fn refuses_each_lost_position_and_resumes_at_the_fork() {
         (0..400).for_each(|seed| check_random_history(seed, seed % 2 == 0));
+    }
+
+    /// Like [`check_random_history`], but a restore can also return to an abandoned history.
+    #[test]
+    fn resumes_at_the_fork_after_restores_of_abandoned_histories() {
+        for seed in 0..400 {
+            let mut random = SmallRng::seed_from_u64(seed);
+            let (mut lineage, mut outputs) = (Lineage::default(), Vec::new());
+            lineage.begin_branch(Timestamp(0), 0, get_range(&outputs));
+            let (mut images, mut positions) =
+                (vec![(encode_value(&lineage), Vec::new())], Vec::new());
+            for time in (1..40).map(|second| Timestamp(second * 1_000_000)) {
+                let action = random.random_range(0..8);
+                if action == 0 {
+                    let image = &images[random.random_range(0..images.len())];
+                    (lineage, outputs) = (decode_value(&image.0).unwrap(), image.1.clone());
+                    lineage.begin_epoch(time, 1, get_range(&outputs).tail);
+                }
+                if action < 3 {
+                    lineage.begin_branch(time, random.random(), get_range(&outputs));
+                } else {
+                    outputs.push(time.0);
+                }
+                images.push((encode_value(&lineage), outputs.clone()));
+                positions.push((lineage.get_position(get_range(&outputs).tail), outputs.clone()));
+                for (position, consumed) in &positions {
+                    let resolve = |position: OutputPosition| {
+                        lineage.resolve_start(GroupId(0), position.into(), get_range(&outputs))
+                    };
+                    let resumed = match resolve(position.clone()) {
+                        Err(Error::PositionLost { resume, .. }) => resolve(resume),
+                        result => result,
+                    };
+                    let common_count =
+                        consumed.iter().zip(&outputs).take_while(|(a, b)| a == b).count();
+                    assert_eq!(resumed, Ok(OutputSequence(common_count as u64)), "seed={seed}");
+                }
+            }
+        }
+    }
+
+    #[test]
+    fn repeats_every_output_if_a_position_names_no_shared_epoch() {
+        let (mut abandoned, original) = (Lineage::default(), Lineage::default());
+        for time in 1..=MAX_POSITION_EPOCH_COUNT as i64 {
+            abandoned.begin_epoch(Timestamp(time * 1000), 1, OutputSequence(5));
+        }
+        let start = abandoned.get_position(OutputSequence(5)).into();
+        let result = original.resolve_start(GroupId(0), start, get_range(&[0; 9]));
+        assert!(
+            matches!(result, Err(Error::PositionLost { resume, .. }) if resume.sequence.0 == 0)
+        );
     }
 
     #[test]

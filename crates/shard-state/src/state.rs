@@ -1,12 +1,13 @@
 //! A shard's replicated state, apart from the records in its store.
 
-use std::collections::BTreeMap;
+use std::{collections::BTreeMap, iter::once};
 
 use serde::{Deserialize, Serialize};
 use tailfold_protocol::{
-    AppId, DeploymentId, OutputSequence, Timestamp, WorkloadIndex, agent::Placement,
-    backup::Period, cluster::Retention, deployment::Deployment, records::WorkloadRefusal,
-    restore_pause::RestorePause, version::FormatVersion,
+    AppId, DeploymentId, Error, GroupId, OutputSequence, Timestamp, WorkloadIndex,
+    access::has_prefix, agent::Placement, backup::Period, cluster::Retention,
+    deployment::Deployment, records::WorkloadRefusal, restore_pause::RestorePause,
+    shard::SubscriptionStart, version::FormatVersion,
 };
 use tailfold_storage::GroupStore;
 
@@ -14,7 +15,7 @@ use crate::{
     control::ApplicationControl,
     effects::Channels,
     kafka::KafkaState,
-    lineage::{Lineage, OutputRange},
+    lineage::{Lineage, OutputRange, restrict_position},
     output_times::OutputTimes,
     producers::Producers,
     workload::Workload,
@@ -95,9 +96,55 @@ impl ShardState {
         store: &GroupStore,
         horizon_start: Timestamp,
     ) -> OutputRange {
-        let first = store.find_first_unexpired_sequence(horizon_start);
+        let mut first = store.find_first_unexpired_sequence(horizon_start);
+        if self.active_version >= FormatVersion::V4 {
+            first = first.min(self.find_trim_limit(horizon_start));
+            first = first.max(store.get_first_output_sequence());
+        }
         let first = first.max(self.output_times.find_first_unexpired(horizon_start));
         OutputRange { first, tail: self.next_output_sequence }
+    }
+
+    /// Returns the sequence up to which expired segments can be trimmed. Only at a mark of
+    /// `output_times` do the watermarks know each application's last expired output. The outputs of
+    /// format version 1 have no marks.
+    pub(crate) fn find_trim_limit(&self, horizon_start: Timestamp) -> OutputSequence {
+        let first_marked = self.kafka.watermarks.get_first_recorded();
+        (first_marked.unwrap_or(self.next_output_sequence))
+            .max(self.output_times.find_first_unexpired(horizon_start))
+    }
+
+    /// Returns the dense sequence from which a subscription reads. A position before the horizon is
+    /// accepted if no output of the selected workloads at or after it has expired.
+    pub fn resolve_subscription_start(
+        &self,
+        (shard, outputs): (GroupId, OutputRange),
+        (app, key_prefix): (AppId, &str),
+        start: SubscriptionStart,
+    ) -> Result<OutputSequence, Error> {
+        let watermarks = &self.kafka.watermarks;
+        let resolve = |start| watermarks.resolve_start((shard, &self.history, outputs), app, start);
+        let has_expired_output = |requested: u64| {
+            let workloads =
+                self.workloads.iter_from(WorkloadIndex(0)).map(|(_, workload)| workload);
+            let expired_ends = workloads
+                .filter(|workload| workload.app == app && has_prefix(&workload.key, key_prefix))
+                .map(|workload| workload.output_runs.find_end_before(outputs.first));
+            (once(watermarks.get_first_in_runs().unwrap_or(outputs.tail)).chain(expired_ends))
+                .any(|end| self.history.get_public_end(end).0 > requested)
+        };
+        match resolve(start) {
+            Err(Error::Trimmed { requested, .. })
+                if !key_prefix.is_empty() && !has_expired_output(requested) =>
+            {
+                resolve(SubscriptionStart::Earliest)
+            }
+            Err(Error::PositionLost { shard, requested, resume }) => {
+                let resume = restrict_position(resume, self.active_version);
+                Err(Error::PositionLost { shard, requested, resume })
+            }
+            result => result,
+        }
     }
 
     /// Returns the earliest time of an unexpired use of `key`, or `None` if there can be none.

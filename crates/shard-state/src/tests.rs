@@ -26,6 +26,7 @@ use crate::{
 mod effects;
 
 mod logged_steps;
+mod output_expiry;
 mod pauses;
 mod releases;
 

@@ -27,6 +27,7 @@ use crate::{
     control::WorkloadControl,
     effects::{WorkloadTimers, has_valid_effects},
     input_digests::InputDigests,
+    output_runs::OutputRuns,
 };
 
 /// Bounds the chunks of abandoned uploads. At the largest chunk size it allows 4 GiB.
@@ -57,6 +58,8 @@ pub struct Workload {
     pub key_bounds: Option<Box<super::keys::KeyBounds>>,
     #[serde(default, with = "tailfold_protocol::version::since_v3")]
     pub timers: Option<Box<WorkloadTimers>>,
+    #[serde(default, with = "tailfold_protocol::version::since_v4")]
+    pub(crate) output_runs: OutputRuns,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -116,6 +119,7 @@ impl Workload {
             control: None,
             key_bounds: None,
             timers: None,
+            output_runs: OutputRuns::default(),
             snapshots: Box::new(SnapshotState { latest_at: time, ..SnapshotState::default() }),
         }
     }

@@ -59,6 +59,15 @@ pub(crate) struct Times {
     pub shard_time: Timestamp,
     pub horizon_start: Timestamp,
     pub key_expiry: Timestamp,
+    /// A segment with an output at or after this sequence has not expired.
+    #[serde(default, with = "tailfold_protocol::version::since_v4")]
+    pub trim_limit: Option<u64>,
+}
+
+impl Times {
+    pub fn are_outputs_expired(&self, segment: &Segment) -> bool {
+        self.trim_limit.is_none_or(|limit| segment.extent.sequence_end <= limit)
+    }
 }
 
 #[derive(Clone, Serialize, Deserialize)]

@@ -9,7 +9,7 @@ use std::{collections::BTreeMap, time::Duration};
 
 use tailfold_protocol::{
     AppId, Error, GroupId, MonotonicTime, OutputSequence, RequestId,
-    history::{BranchId, OutputPosition},
+    history::{BranchId, Epoch, OutputPosition},
     message::{Request, Response},
     records::KeyedOutputBatch,
     shard::{ShardRequest, ShardResponse, SubscriptionStart},
@@ -35,13 +35,14 @@ pub struct OutputChunk {
     pub outputs: KeyedOutputBatch,
     pub next_sequence: OutputSequence,
     pub history: Option<BranchId>,
+    pub epochs: Vec<Epoch>,
 }
 
 impl OutputChunk {
     /// Returns the position before this chunk's output at `sequence`, or after the chunk for
     /// `next_sequence`.
     pub fn get_position(&self, sequence: OutputSequence) -> OutputPosition {
-        OutputPosition { sequence, history: self.history }
+        OutputPosition { sequence, history: self.history, epochs: self.epochs.clone() }
     }
 }
 
@@ -98,10 +99,14 @@ impl Stream {
     }
 
     fn send_request(&mut self, context: &mut Context<'_>, destination: Destination) -> RequestId {
-        let ShardSubscription { shard, app, start, ref key_prefix, .. } = self.subscription;
+        let ShardSubscription { shard, app, ref start, ref key_prefix, .. } = self.subscription;
         let credit_bytes = self.credit_bytes.clamp(0, u32::MAX.into()) as u32;
-        let request =
-            ShardRequest::Subscribe { app, key_prefix: key_prefix.clone(), start, credit_bytes };
+        let request = ShardRequest::Subscribe {
+            app,
+            key_prefix: key_prefix.clone(),
+            start: start.clone(),
+            credit_bytes,
+        };
         let mut message = build_request(shard, Request::Shard(request));
         let id = context.send_request(destination, Owner::Subscription(shard), &mut message);
         self.request = Some((destination, id));
@@ -174,11 +179,14 @@ impl Subscriptions {
                 outputs,
                 next_sequence,
                 history,
+                epochs,
             })) => {
                 stream.credit_bytes -= outputs.get_size_bytes() as i64;
-                let start = OutputPosition { sequence: next_sequence, history }.into();
-                if std::mem::replace(&mut stream.subscription.start, start) != start {
-                    stream.read_deadline = None;
+                let start =
+                    OutputPosition { sequence: next_sequence, history, epochs: epochs.clone() }
+                        .into();
+                if stream.subscription.start != start {
+                    (stream.subscription.start, stream.read_deadline) = (start, None);
                 }
                 if stream.read_deadline.is_none() {
                     (stream.failure_count, stream.last_error) = (0, None);
@@ -191,6 +199,7 @@ impl Subscriptions {
                     outputs,
                     next_sequence,
                     history,
+                    epochs,
                 }));
             }
             Ok(_) => describe_wrong_response("Subscription"),

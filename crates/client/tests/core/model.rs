@@ -239,6 +239,7 @@ impl Model {
                     outputs: KeyedOutputBatch::default(),
                     next_sequence,
                     history: None,
+                    epochs: Vec::new(),
                 })
             }
             ShardRequest::OpenProducer => {
@@ -309,7 +310,12 @@ impl Model {
                 let next_sequence = OutputSequence(*sequence);
                 responses.push((
                     *id,
-                    Ok(ShardResponse::Subscription { outputs, next_sequence, history: None }),
+                    Ok(ShardResponse::Subscription {
+                        outputs,
+                        next_sequence,
+                        history: None,
+                        epochs: Vec::new(),
+                    }),
                 ));
             }
         }

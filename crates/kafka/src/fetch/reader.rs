@@ -93,13 +93,24 @@ impl SharedState {
         let location = self.refresh_location(OutputTarget::Sequence(OutputSequence(offset as u64)));
         let OutputLocation { first, high_watermark, target } =
             location.await.map_err(convert_error)?;
-        let start = target.ok_or_else(|| {
+        let refuse_offset = || {
             let message = format!("offset {offset} is outside {first} to {high_watermark}");
             Refusal::new(ResponseError::OffsetOutOfRange, message)
-        })?;
+        };
+        // The location covers the whole application. Only a subscription considers the key prefix.
+        let is_expired_prefix = !key_prefix.is_empty() && (offset as u64) < first.0;
+        let start = target
+            .or(is_expired_prefix.then_some(OutputSequence(offset as u64)))
+            .ok_or_else(refuse_offset)?;
         let options = SubscribeOptions { key_prefix, ..Default::default() };
         let subscription = subscribe_partition(&self.broker, self.partition, start, options);
-        let subscription = subscription.await.map_err(convert_error)?;
+        let subscription = match subscription.await {
+            Err(Error::Trimmed { .. }) if target.is_none() => return Err(refuse_offset()),
+            result => result.map_err(convert_error)?,
+        };
+        if target.is_none() {
+            self.refresh_location(OutputTarget::Latest).await.map_err(convert_error)?;
+        }
         let Err(error) = tokio::select! {
             biased;
             result = self.follow_watermark() => result,

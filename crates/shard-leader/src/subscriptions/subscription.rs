@@ -52,7 +52,8 @@ impl Subscription {
         let version = context.network.get_wire_version(requester.connection);
         self.credit_bytes -= measure_batch::<KeyedOutputBatch>(version, &outputs.0) as i64;
         self.last_sent = (self.next_sequence, context.now.monotonic);
-        let response = state.history.build_response(outputs, self.next_sequence);
+        let response =
+            state.history.build_response(outputs, self.next_sequence, state.active_version);
         requester.send_shard_result(context, Ok(response));
     }
 

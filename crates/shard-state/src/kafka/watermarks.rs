@@ -29,15 +29,26 @@ pub struct Watermarks {
     /// one mark of [`OutputTimes`] to the next, so only the gaps around a mark must be kept.
     #[serde(default, with = "tailfold_protocol::version::since_v3")]
     gaps: Vec<Vec<Range<OutputSequence>>>,
-}
-
-/// Returns the public sequence after the output that precedes the dense sequence `end`. An epoch
-/// that starts at `end` must not move it.
-fn get_public_end(lineage: &Lineage, end: OutputSequence) -> OutputSequence {
-    (end.0.checked_sub(1)).map_or(end, |last| lineage.get_public_sequence(OutputSequence(last)) + 1)
+    /// Earlier outputs were committed before format version 4, and are in no workload's runs.
+    #[serde(default, with = "tailfold_protocol::version::since_v4")]
+    first_in_runs: Option<OutputSequence>,
 }
 
 impl Watermarks {
+    pub(crate) fn get_first_recorded(&self) -> Option<OutputSequence> {
+        self.first_recorded
+    }
+
+    pub(crate) fn get_first_in_runs(&self) -> Option<OutputSequence> {
+        self.first_in_runs
+    }
+
+    /// Records that every output from `sequence` on is in its workload's runs.
+    #[inline]
+    pub(crate) fn begin_runs(&mut self, sequence: OutputSequence) {
+        self.first_in_runs.get_or_insert(sequence);
+    }
+
     /// `times` is `None` before format version 3, which has no gaps.
     #[inline]
     pub fn record_output(
@@ -88,7 +99,7 @@ impl Watermarks {
         app: AppId,
         start: SubscriptionStart,
     ) -> Result<OutputSequence, Error> {
-        let trimmed_end = get_public_end(lineage, self.find_gap(app, outputs.first, outputs).start);
+        let trimmed_end = lineage.get_public_end(self.find_gap(app, outputs.first, outputs).start);
         let sequence = match lineage.resolve_start(shard, start, outputs) {
             Err(Error::Trimmed { requested, .. }) if requested >= trimmed_end.0 => outputs.first,
             result => result?,
@@ -106,7 +117,7 @@ impl Watermarks {
         find_first_since: impl Fn(Timestamp) -> OutputSequence,
     ) -> OutputLocation {
         let tail = self.get_tail(app, outputs);
-        let end = get_public_end(lineage, tail);
+        let end = lineage.get_public_end(tail);
         let first = lineage.get_public_sequence(outputs.first);
         let shard_tail = lineage.get_public_sequence(outputs.tail);
         let high_watermark = end.max(first);

@@ -36,7 +36,7 @@ impl Simulation {
                     self.observe_chunk(client, shard, &chunk)?
                 }
                 Completion::Chunk { client, shard, result: Err(error) } => {
-                    if let Error::PositionLost { resume, .. } = error
+                    if let Error::PositionLost { resume, .. } = error.clone()
                         && self.profile.variant.has_restores()
                         && let Some(cursor) = self.traffic.cursors.get_mut(&(client, shard))
                     {

@@ -117,7 +117,8 @@ impl Simulation {
     fn subscribe(&mut self, client: NodeId, shard: GroupId) {
         let new_cursor =
             || Cursor { start: SubscriptionStart::Earliest, next_offsets: BTreeMap::new() };
-        let start = self.traffic.cursors.entry((client, shard)).or_insert_with(new_cursor).start;
+        let start =
+            self.traffic.cursors.entry((client, shard)).or_insert_with(new_cursor).start.clone();
         let sender = self.traffic.sender.clone();
         let sink =
             Box::new(move |result| drop(sender.send(Completion::Chunk { client, shard, result })));

@@ -98,7 +98,8 @@ impl DurableCheckpoint {
                 hash: segment.get_hash(),
                 is_archived: segment.is_archived(),
                 is_inherited: segment.is_inherited(),
-                is_expired: segment.extent.sealed_at < self.manifest.times.horizon_start,
+                is_expired: segment.extent.sealed_at < self.manifest.times.horizon_start
+                    && self.manifest.times.are_outputs_expired(segment),
             })
         })
     }

@@ -208,10 +208,19 @@ impl GroupStore {
             shard_time: self.times.shard_time.max(shard_time),
             horizon_start: self.times.horizon_start.max(horizon_start),
             key_expiry: self.times.key_expiry.max(key_expiry),
+            ..self.times
         };
         if shard_time >= self.next_scheduling_time {
             self.next_scheduling_time = shard_time.saturating_add(TIME_RESOLUTION);
             self.scheduler.request_scheduling();
+        }
+    }
+
+    /// Keeps the outputs from `sequence` on, also in a segment that was sealed before the horizon.
+    /// Has no effect before format version 4. The limit is kept at its maximum so far.
+    pub fn set_trim_limit(&mut self, sequence: OutputSequence) {
+        if self.version >= FormatVersion::V4 {
+            self.times.trim_limit = self.times.trim_limit.max(Some(sequence.0));
         }
     }
 

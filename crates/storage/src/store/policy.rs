@@ -173,8 +173,9 @@ pub(super) fn select_trim<'a>(
         }
         _ => segment.extent.sealed_at < times.horizon_start,
     };
+    let candidates = segments.iter().take(MAX_TRIMMED_SEGMENT_COUNT).take_while(is_expired);
     let prefix =
-        &segments[..segments.iter().take(MAX_TRIMMED_SEGMENT_COUNT).take_while(is_expired).count()];
+        &segments[..candidates.take_while(|segment| times.are_outputs_expired(segment)).count()];
     let (base, expired) = prefix.split_at(usize::from(prefix.first()?.stage == Stage::Base));
     // Each trim rewrites the base, so it waits until it frees more, or until the oldest record is two
     // windows overdue. That record follows the base, and its segment spans at most one window.

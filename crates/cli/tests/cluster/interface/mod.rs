@@ -8,6 +8,7 @@ mod backup_under_load;
 mod calls;
 mod capacity;
 mod commands;
+mod cursors;
 mod deployment_history;
 mod deployments;
 mod effects;

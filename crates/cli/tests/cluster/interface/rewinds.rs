@@ -17,7 +17,7 @@ use crate::support::{find_mark_directory, wait_until};
 
 pub const OUTPUTS: &str = "/v1/apps/echo/outputs?encoding=text";
 
-fn list_log_nodes(fixture: &Fixture) -> [(NodeId, PathBuf); 3] {
+pub fn list_log_nodes(fixture: &Fixture) -> [(NodeId, PathBuf); 3] {
     [0, 1, 2]
         .map(|index| NodeId::new(Role::Log, index))
         .map(|node| (node, fixture.cluster.get_config(node).unwrap().data_dir.clone()))
@@ -94,7 +94,7 @@ async fn check_revocation(fixture: &mut Fixture) {
 }
 
 /// Destroys log-0 and log-1, and continues from log-2, which the caller has stopped.
-async fn recover_from_stopped_node(fixture: &mut Fixture) {
+pub async fn recover_from_stopped_node(fixture: &mut Fixture) {
     let [lost @ .., (survivor, _)] = list_log_nodes(fixture);
     for (node, directory) in &lost {
         fixture.cluster.kill_node(*node).unwrap();
@@ -113,7 +113,7 @@ async fn wait_for_admin_record(fixture: &Fixture, text: &str) {
 }
 
 /// Waits until every replica has applied what is committed, and kills `nodes`.
-async fn kill_caught_up_nodes(fixture: &mut Fixture, nodes: &[(NodeId, PathBuf)]) {
+pub async fn kill_caught_up_nodes(fixture: &mut Fixture, nodes: &[(NodeId, PathBuf)]) {
     let client = Client::connect(fixture.cluster.get_client_config()).await.unwrap();
     let list_indexes = async |index| {
         let status = client.fetch_log_node_status(NodeId::new(Role::Log, index)).await.unwrap();

@@ -1,0 +1,163 @@
+//! Ways to resume or end a subscription that must skip no output.
+
+use std::{collections::BTreeSet, io::ErrorKind, process::Stdio};
+
+use kafka_protocol::ResponseError;
+use serde_json::{Value, json};
+use tailfold_client::Client;
+use tailfold_protocol::{NodeId, Role};
+use tokio::{
+    io::{AsyncBufReadExt, AsyncReadExt, AsyncWriteExt, BufReader},
+    net::TcpStream,
+    process::Command,
+};
+
+use super::{
+    fixture::{Fixture, WORKLOAD},
+    kafka::{consumers::fetch_records, support::Peer},
+    rewinds::{
+        OUTPUTS, kill_caught_up_nodes, list_log_nodes, read_outputs, recover_from_stopped_node,
+    },
+};
+use crate::support::{BINARY, wait_until};
+
+async fn start_single_shard() -> Fixture {
+    Fixture::start_with(|options| options.settings.shard_count = 1).await
+}
+
+async fn call_workload(fixture: &Fixture, key: &str, data: &str) {
+    let target = format!("POST /v1/apps/echo/workloads/{key}/inputs?wait=30s");
+    assert!(fixture.send(&target, data.to_owned()).await.parse_json()["outputs"].is_array());
+}
+
+fn list_offsets(lines: &[Value]) -> impl Iterator<Item = u64> {
+    lines.iter().filter_map(|line| line["offset"].as_u64())
+}
+
+/// The command blocks on its first output, which exceeds a pipe's buffer. It then finds the later
+/// outputs and the refusal of its position together.
+#[tokio::test(flavor = "multi_thread")]
+async fn a_resume_cursor_follows_only_printed_outputs() {
+    let mut fixture = start_single_shard().await;
+    call_workload(&fixture, "m1", &"a".repeat(200_000)).await;
+    let mut subscriber = Command::new(BINARY)
+        .args(["subscribe", "echo", "--json", "--cluster"])
+        .arg(fixture.cluster.get_directory().get_path())
+        .stdout(Stdio::piped())
+        .stderr(Stdio::piped())
+        .kill_on_drop(true)
+        .spawn()
+        .unwrap();
+    let mut stdout = BufReader::new(subscriber.stdout.take().unwrap());
+    stdout.read_line(&mut String::new()).await.unwrap();
+    stdout.fill_buf().await.unwrap();
+    call_workload(&fixture, "m1", "surviving").await;
+    let nodes = list_log_nodes(&fixture);
+    kill_caught_up_nodes(&mut fixture, &nodes[2..]).await;
+    call_workload(&fixture, "m1", "removed").await;
+    let mut stream = fixture.open_stream(&format!("{OUTPUTS}&follow=true&start=latest")).await;
+    recover_from_stopped_node(&mut fixture).await;
+    assert_eq!(stream.read_record().await.unwrap()["error"]["code"], "history_lost");
+    call_workload(&fixture, "m1", "new").await;
+    // The command is not observable while it blocks. An earlier read cannot fail the test.
+    tokio::time::sleep(std::time::Duration::from_secs(2)).await;
+
+    let mut text = String::new();
+    stdout.read_to_string(&mut text).await.unwrap();
+    let printed: Vec<Value> = text.lines().map(|line| line.parse().unwrap()).collect();
+    let stderr = String::from_utf8(subscriber.wait_with_output().await.unwrap().stderr).unwrap();
+    let cursor = stderr.split_once("from cursor ").unwrap().1.split_whitespace().next().unwrap();
+    let resumed = fixture.get(&format!("{OUTPUTS}&cursor={cursor}")).await.parse_lines();
+    let offsets: BTreeSet<_> = list_offsets(&printed).chain(list_offsets(&resumed)).collect();
+    assert_eq!(offsets, [0, 1, 2].into());
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn an_idle_prefix_resumes_after_other_keys_have_expired() {
+    let fixture = start_single_shard().await;
+    let set_horizon = async |seconds: u64| {
+        let body = json!({"audit_horizon": format!("{seconds}s"), "confirm_deletion": true});
+        fixture.send("PUT /v1/retention", body.to_string()).await.parse_json();
+        let client = Client::connect(fixture.cluster.get_client_config()).await.unwrap();
+        let shard = client.get_cluster_map().list_shards().next().unwrap();
+        let is_applied = async || {
+            let status = client.fetch_shard_status(shard).await;
+            status.is_ok_and(|status| status.retention.audit_horizon.as_secs() == seconds)
+        };
+        wait_until("the shard has the horizon", is_applied).await.unwrap();
+    };
+    let path = format!("{OUTPUTS}&key_prefix=eu-");
+    let fetch_cursor = async || {
+        let cursor = fixture.get(&path).await.parse_lines().pop().unwrap()["cursor"].take();
+        cursor.as_str().unwrap().to_owned()
+    };
+    let expired_cursor = fetch_cursor().await;
+    call_workload(&fixture, "eu-1", "first").await;
+    let cursor = fetch_cursor().await;
+    call_workload(&fixture, "m1", "other").await;
+    set_horizon(1).await;
+    let is_expired = async || fixture.get(&format!("{WORKLOAD}/outputs")).await.status == 410;
+    wait_until("the outputs expire", is_expired).await.unwrap();
+    set_horizon(86_400).await;
+    call_workload(&fixture, "eu-2", "second").await;
+
+    let lines = fixture.get(&format!("{path}&cursor={cursor}")).await.parse_lines();
+    assert!(lines.iter().filter_map(|line| line["text"].as_str()).eq(["second"]), "{lines:?}");
+    let reply = fixture.get(&format!("{path}&cursor={expired_cursor}")).await;
+    reply.assert_error(410, "before_horizon", "horizon");
+
+    let peer =
+        &mut Peer::connect_as(&fixture, "eu --role consumer --app echo --key-prefix eu-").await;
+    for (offset, expected) in [(1, Ok("second".into())), (0, Err(ResponseError::OffsetOutOfRange))]
+    {
+        let mut result = Ok(Vec::new());
+        let has_result = async || {
+            result = fetch_records(peer, "echo.outputs", (0, offset)).await;
+            result != Ok(Vec::new())
+        };
+        wait_until("a fetch returns a record or an error", has_result).await.unwrap();
+        assert_eq!(result.map(|mut records| records.remove(0).value.unwrap()), expected);
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_cursor_file_does_not_pass_lines_that_the_reader_of_a_pipe_discards() {
+    let fixture = start_single_shard().await;
+    for data in ["a", "b", "c"] {
+        call_workload(&fixture, "m1", data).await;
+    }
+    let command = "subscribe echo --no-follow --cursor-file cursor";
+    let mut head = std::process::Command::new("head");
+    let mut head = head.arg("-1").stdin(Stdio::piped()).stdout(Stdio::piped()).spawn().unwrap();
+    let pipe = head.stdin.take().unwrap();
+    fixture.run_configured_command(command, "", |command| command.stdout(pipe)).await.get_text();
+    assert_eq!(head.wait_with_output().unwrap().stdout, b"m1\ta\n");
+    let reply = fixture.run_command(command, "").await;
+    assert!(reply.get_text().ends_with("m1\tb\nm1\tc\n"), "{reply:?}");
+    assert_eq!(fixture.run_command(command, "").await.get_text(), "");
+}
+
+/// nginx uses HTTP/1.0 by default, and completes its own response after a regular close.
+#[tokio::test(flavor = "multi_thread")]
+async fn a_killed_gateway_resets_a_stream_that_has_no_framing() {
+    let mut fixture = start_single_shard().await;
+    call_workload(&fixture, "m1", &"a".repeat(500_000)).await;
+    let open_stream = async |query: &str| {
+        let mut socket = TcpStream::connect(fixture.cluster.get_kafka_address()).await.unwrap();
+        let head = format!(
+            "GET {OUTPUTS}{query} HTTP/1.0\r\nAuthorization: Bearer {}\r\n\r\n",
+            fixture.token
+        );
+        socket.write_all(head.as_bytes()).await.unwrap();
+        socket.read_u8().await.unwrap();
+        socket
+    };
+    let mut text = String::new();
+    open_stream("").await.read_to_string(&mut text).await.unwrap();
+    assert!(text.contains(&read_outputs(&fixture, "").await.0));
+
+    let mut socket = open_stream("&follow=true").await;
+    fixture.cluster.kill_node(NodeId::new(Role::Gateway, 0)).unwrap();
+    let result = socket.read_to_end(&mut Vec::new()).await;
+    assert_eq!(result.map_err(|error| error.kind()), Err(ErrorKind::ConnectionReset));
+}
