@@ -18,8 +18,9 @@ or skipped two inputs.
   refuses it if a conflicting change has followed. A call that is still running then sends it again, since it overlaps the
   other change. A gateway does so only in a request's first second, because its caller may have left unnoticed.
 
-A late dismissal closed faults that followed it. Its retry must continue an unfinished attempt, so its key cannot be used
-up at its start. A redrive or a dismissal with a key therefore ends with `CompleteRedrive`, and later attempts do nothing.
+A late dismissal closed faults that followed it, and a retried redrive copied an input again whose first copy had trapped.
+Such a retry must continue an unfinished attempt, so its key cannot be used up at its start. A redrive or a dismissal with
+a key therefore ends with `CompleteRedrive`, and later attempts only return its counts.
 
 | Rejected option | Reason |
 |---|---|
@@ -29,9 +30,11 @@ up at its start. A redrive or a dismissal with a key therefore ends with `Comple
 | Let Python retry a rollback with only the header | A gateway of release 0.3 ignores it and would act twice. It refuses the parameter `idempotent`, so the client knows |
 
 **What remains.** A request that is delayed before it reaches a gateway, and of which no attempt has succeeded, looks like
-a new one. Its caller has seen an unknown outcome, and settles it by repeating the request with the same key.
+a new one. Its caller has seen an unknown outcome, and settles it by repeating the request with the same key. After
+an attempt of a redrive or a dismissal that stopped halfway, the retry acts on the faults that are open by then, and counts
+only those.
 
-**Cost.** One more read of the metadata group for each deployment, and about 30 bytes of its state for each change.
+**Cost.** One more read of the metadata group for each deployment, and about 40 bytes of its state for each change.
 
 **Tests.** `a_repeated_idempotency_key_has_no_further_effect`, `a_late_transmission_does_not_undo_a_later_change`, and in
 Python `test_a_late_attempt_of_resume_does_not_end_a_later_pause`, `test_retries_a_release_once_when_its_response_is_lost`,

@@ -207,7 +207,10 @@ def test_a_late_attempt_of_a_dismissal_does_not_close_a_later_fault(
     with socket.create_connection(("127.0.0.1", proxy.upstream_port)) as connection:
         connection.sendall(proxy.request_bytes)
         assert connection.recv(1 << 16).startswith(b"HTTP/1.1 200")
-    assert client.dismiss_faults(app) == 1
+    # A retry returns the count of the attempt whose response was lost.
+    proxy.response_limits[:] = [0]
+    with Client(proxy.url, cluster["token"]) as proxied_client:
+        assert proxied_client.dismiss_faults(app) == 1
 
 
 def test_retries_a_release_once_when_its_response_is_lost(

@@ -9,7 +9,7 @@ use tailfold_protocol::{
     DeploymentId, Error,
     cluster::ClusterMap,
     codec::encode_stored,
-    metadata::{Change, ExpectedState, MetadataRequest, MetadataResponse},
+    metadata::{Change, ChangeResult, ExpectedState, MetadataRequest, MetadataResponse},
     pause::{Directive, DirectiveAction},
     version::FormatVersion,
 };
@@ -98,7 +98,7 @@ impl Client {
         &self,
         context: &ChangeContext,
         change: &Change,
-    ) -> Result<Option<DeploymentId>, Error> {
+    ) -> Result<Option<ChangeResult>, Error> {
         if self.get_cluster_map().active_version < FormatVersion::V4 {
             return Ok(None);
         }
@@ -114,6 +114,7 @@ impl Client {
         let mut change = change.clone();
         match &mut change {
             Change::Deploy { module, limits, .. } => (*module, *limits) = Default::default(),
+            Change::CompleteRedrive { summary, .. } => *summary = Default::default(),
             Change::Promote { allows_state_change, .. } => *allows_state_change = false,
             Change::IssueDirective {
                 directive: Directive { action: action @ DirectiveAction::SkipInput { .. }, .. },

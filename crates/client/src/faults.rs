@@ -11,6 +11,7 @@ use futures_util::{
     stream::{self, BoxStream},
 };
 use serde::Serialize;
+pub use tailfold_protocol::metadata::RedriveSummary;
 use tailfold_protocol::{
     AppId, Error, InputOffset, OutputOffset,
     codec::encode_value,
@@ -55,17 +56,6 @@ pub struct FaultSelection {
     /// faults, those that were committed in format version 1, which kept no ranges, and the
     /// messages and copies that were rejected under a deployment from before format version 3.
     pub scans_history: bool,
-}
-
-/// The faults that one call closed.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize)]
-pub struct RedriveSummary {
-    pub workload_count: u64,
-    pub input_count: u64,
-    /// Further faults, whose inputs are past the audit horizon and cannot be appended again.
-    pub expired_count: u64,
-    /// Further faults, of timers, which stay open until the input that they precede is processed.
-    pub waiting_count: u64,
 }
 
 /// Reads the faults of one workload in order.
@@ -376,18 +366,18 @@ impl Client {
         // A retry continues an unfinished attempt. After a finished one, it would close later faults.
         let has_identity =
             self.idempotency_key.is_some() && map.active_version >= FormatVersion::V4;
-        let completion = Change::CompleteRedrive {
+        let build_completion = |summary| Change::CompleteRedrive {
             app: app_name.to_owned(),
             key: selection.key.clone(),
             is_dismissal,
+            summary,
         };
+        let (context, completion) =
+            (self.begin_change(actor.clone()), build_completion(RedriveSummary::default()));
         if has_identity
-            && self
-                .fetch_change_result(&self.begin_change(actor.clone()), &completion)
-                .await?
-                .is_some()
+            && let Some(result) = self.fetch_change_result(&context, &completion).await?
         {
-            return Ok(RedriveSummary::default());
+            return Ok(result.redrive_summary);
         }
         let close_workload = |info| async move {
             FaultScanner::open(self.clone(), info, selection.scans_history)
@@ -405,7 +395,7 @@ impl Client {
             summary.waiting_count += part.waiting_count;
         }
         if has_identity {
-            self.apply_change(completion, actor).await?;
+            self.apply_change(build_completion(summary), actor).await?;
         }
         Ok(summary)
     }

@@ -139,12 +139,13 @@ impl Client {
         let map = self.send_change(&context, &change).await?;
         let app = map.find_application(app_name)?;
         // After a retry, `map` can have later deployments.
-        let id = self.fetch_change_result(&context, &change).await.map_err(|error| {
+        let result = self.fetch_change_result(&context, &change).await.map_err(|error| {
             Error::OutcomeUnknown(format!(
                 "the deployment is saved, but its id is unknown: {error}"
             ))
         })?;
-        let id = id.unwrap_or(map.applications[app.0 as usize].latest_deployment);
+        let latest = map.applications[app.0 as usize].latest_deployment;
+        let id = result.map_or(latest, |result| result.deployment);
         let find_deployment = |response| {
             let deployments = expect_variant!(response, ShardResponse::Deployments)?;
             Ok(deployments.into_iter().find(|deployment| deployment.id == id))

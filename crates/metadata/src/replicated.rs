@@ -5,10 +5,10 @@ use std::{collections::VecDeque, sync::Arc};
 use serde::{Deserialize, Serialize};
 
 use tailfold_protocol::{
-    DeploymentId, Digest, Error, InputOffset, Timestamp, WorkloadIndex,
+    Digest, Error, InputOffset, Timestamp, WorkloadIndex,
     cluster::ClusterMap,
     codec::{decode_stored, encode_value},
-    metadata::{Change, ExpectedState},
+    metadata::{Change, ChangeResult, ExpectedState, RedriveSummary},
     records::InputRecord,
     version::{FormatVersion, since_v4},
 };
@@ -52,12 +52,12 @@ pub(crate) enum Outcome {
     Superseded,
 }
 
-/// A release or a directive that has succeeded.
+/// A change with an expected state that has succeeded.
 #[derive(Serialize, Deserialize)]
 struct CompletedChange {
     change_id: u128,
     time: Timestamp,
-    latest_deployment: DeploymentId,
+    result: ChangeResult,
 }
 
 #[derive(Default, Serialize, Deserialize)]
@@ -78,9 +78,9 @@ impl ReplicatedState {
     }
 
     /// See [`tailfold_protocol::metadata::MetadataResponse::ChangeResult`].
-    pub(crate) fn find_change_result(&self, change_id: u128) -> Option<DeploymentId> {
+    pub(crate) fn find_change_result(&self, change_id: u128) -> Option<ChangeResult> {
         let completed = self.completed_changes.iter().rfind(|change| change.change_id == change_id);
-        completed.map(|change| change.latest_deployment)
+        completed.map(|change| change.result)
     }
 
     /// Returns whether each entry is stamped later than the previous one.
@@ -170,13 +170,18 @@ impl ReplicatedState {
     fn record_completion(&mut self, change_id: u128, change: &Change) {
         let map = self.get_cluster_map().expect("a change follows the initialization");
         let Some(state) = ExpectedState::from_map(map, change) else { return };
-        let (time, latest_deployment) = (self.time, state.deployment);
+        let redrive_summary = match change {
+            Change::CompleteRedrive { summary, .. } => *summary,
+            _ => RedriveSummary::default(),
+        };
+        let (time, result) =
+            (self.time, ChangeResult { deployment: state.deployment, redrive_summary });
         let expiry = time.saturating_sub(map.retention.idempotency_key_lifetime);
         while self.completed_changes.len() >= REMEMBERED_CHANGE_COUNT
             && self.completed_changes.pop_front_if(|change| change.time < expiry).is_some()
         {
         }
-        self.completed_changes.push_back(CompletedChange { change_id, time, latest_deployment });
+        self.completed_changes.push_back(CompletedChange { change_id, time, result });
     }
 
     /// Applies an entry of a backup.

@@ -162,6 +162,7 @@ pub enum Change {
         app: String,
         key: Option<String>,
         is_dismissal: bool,
+        summary: RedriveSummary,
     },
 }
 
@@ -203,9 +204,28 @@ pub enum MetadataResponse {
         last: DirectiveId,
         directives: Vec<Directive>,
     },
-    /// The application's latest deployment directly after a change that had an expected state.
-    /// `None` if that change has not succeeded, or is no longer remembered.
-    ChangeResult(Option<DeploymentId>),
+    /// `None` if the change had no expected state, has not succeeded, or is no longer remembered.
+    ChangeResult(Option<ChangeResult>),
+}
+
+/// What a retry of a successful change returns.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct ChangeResult {
+    /// The application's latest deployment directly after the change.
+    pub deployment: DeploymentId,
+    /// That of [`Change::CompleteRedrive`], and otherwise the default.
+    pub redrive_summary: RedriveSummary,
+}
+
+/// The faults that one call closed.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct RedriveSummary {
+    pub workload_count: u64,
+    pub input_count: u64,
+    /// Further faults, whose inputs are past the audit horizon and cannot be appended again.
+    pub expired_count: u64,
+    /// Further faults, of timers, which stay open until the input that they precede is processed.
+    pub waiting_count: u64,
 }
 
 /// The record of a [`Change`] that had an effect.
