@@ -34,6 +34,11 @@ fn is_caught_up(followers: &[FollowerView], member: ReplicaId) -> bool {
     followers.iter().all(|follower| follower.replica != member || follower.is_caught_up)
 }
 
+/// A node that the placement omits keeps its vote until its successor has caught up, so it can rejoin.
+fn has_voter(membership: &Membership, node: NodeId) -> bool {
+    membership.voters.iter().any(|voter| voter.get_node() == node)
+}
+
 /// Returns the next membership on the way to `placement`, apart from new learners.
 fn plan_membership(
     current: &Membership,
@@ -59,7 +64,8 @@ fn plan_membership(
     for &replica in &current.learners {
         // A learner on the leader's node is an id that no longer runs.
         let Some(learner) = find_follower(replica) else { return Some(remove_member(replica)) };
-        if !is_placed(replica) || learner.silent_ticks > LEARNER_TIMEOUT_TICKS {
+        let is_needed = is_placed(replica) || has_voter(current, replica.get_node());
+        if !is_needed || learner.silent_ticks > LEARNER_TIMEOUT_TICKS {
             return Some(remove_member(replica));
         } else if !(learner.is_caught_up && learner.has_stored_membership) {
             continue;
@@ -188,7 +194,9 @@ impl MembershipPolicy {
         }
         let node = replica.get_node();
         let is_abandoned = is_abandoned(version, current.version);
-        if lane.get_placement(self.group).contains(&node) && !is_abandoned {
+        let is_needed = lane.get_placement(self.group).contains(&node)
+            || (has_voter(current, node) && lane.map.nodes.contains_key(&node));
+        if is_needed && !is_abandoned {
             let mut next = current.clone();
             next.learners.retain(|learner| learner.get_node() != node);
             next.learners.push(replica);

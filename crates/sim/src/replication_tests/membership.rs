@@ -103,3 +103,23 @@ fn a_learner_that_loses_power_before_its_addition_commits_is_not_promoted() {
         simulation.require_convergence()
     });
 }
+
+#[test]
+fn a_voter_that_is_being_replaced_regains_its_vote_after_a_power_loss() {
+    run_scenario(4, 3, |simulation, nodes| {
+        let all_nodes = simulation.list_log_nodes();
+        let successor = *all_nodes.iter().find(|node| !nodes.contains(node)).unwrap();
+        // The successor still answers the controller, and never catches up.
+        simulation.world.get_host(successor).added_write_latency = 30 * SECOND;
+        let placement = GroupPlacement { replicas: vec![nodes[0], nodes[1], successor] };
+        simulation.apply_change(Change::SetPlacements(vec![(SHARD, placement)]))?;
+        simulation.world.cut_power(nodes[2]);
+        simulation.start_node(nodes[2])?;
+        simulation.measure_append_latency(5 * SECOND)?;
+        assert_eq!(simulation.fetch_status(nodes[2])?.unwrap().unconfirmed_reason, None);
+        simulation.world.kill_process(nodes[1]);
+        simulation.require_append_latency(SECOND, 1000)?;
+        simulation.world.get_host(successor).added_write_latency = Duration::ZERO;
+        simulation.start_node(nodes[1])
+    });
+}
