@@ -8,8 +8,8 @@
 //!   majority includes an intact disk, so the winner holds every committed entry and a new term. Its
 //!   first entry is a membership of the ids that voted.
 //!
-//! A recovery is refused if the nodes that know of their own data loss include a majority. A log
-//! that cannot show who votes now also needs the votes of its [witnesses](crate::witnesses).
+//! A recovery is refused if the nodes that know of their own data loss include a majority. It also
+//! needs the votes of the group's [witnesses](crate::witnesses).
 
 use tailfold_protocol::{
     NodeId, Term,
@@ -155,7 +155,9 @@ impl RaftNode {
         election.record_vote(voter, disk);
         let own_id = self.voting.replica;
         let has_quorum = election.has_quorum(&self.log) && self.log.is_active_voter(own_id);
-        let may_recover = !has_quorum && witnesses.iter().all(|node| election.has_vote_of(*node));
+        let may_recover = !has_quorum
+            && !self.awaits_placement
+            && witnesses.iter().all(|node| election.has_vote_of(*node));
         let recovery = may_recover.then(|| election.plan_recovery(&self.log, own_id)).flatten();
         if !has_quorum && recovery.is_none() {
             return;

@@ -42,6 +42,7 @@ pub struct RaftNode {
     pub(crate) required_checkpoint_index: LogIndex,
     /// The other nodes of the group's placement.
     pub(crate) placed_peers: Vec<NodeId>,
+    pub(crate) awaits_placement: bool,
     pub(crate) outbox: Outbox,
 }
 

@@ -155,6 +155,7 @@ impl RaftNode {
             conflict: state.conflict_index.map(|index| Conflict::Confirmed { index }),
             required_checkpoint_index: LogIndex(0),
             placed_peers: Vec::new(),
+            awaits_placement: false,
             outbox: Default::default(),
         };
         if startup.has_stale_entries {

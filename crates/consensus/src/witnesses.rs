@@ -1,4 +1,4 @@
-//! The recovery of a replica whose log cannot show who votes now.
+//! The recovery of a group whose logs cannot show who votes now.
 //!
 //! A recovery asks the voters in the candidate's own log. If that is an old image or a new copy of the
 //! node's first directory, the group can have gained voters since, which form a majority without those.
@@ -23,6 +23,17 @@ impl RaftNode {
         self.placed_peers.extend(placement.iter().filter(|node| **node != own_node));
     }
 
+    /// Sets whether a later placement can still arrive, which suspends recoveries but not elections.
+    pub fn set_awaits_placement(&mut self, awaits_placement: bool) {
+        self.awaits_placement = awaits_placement;
+    }
+
+    /// Returns whether the group's first election is outstanding, and has at least three voters. Only
+    /// the loss of all their disks could hide a later history from it.
+    pub fn is_new_replicated_group(&self) -> bool {
+        self.has_initial_log() && self.get_membership().voters.len() >= 3
+    }
+
     /// Returns whether only this node votes in the active memberships, under any id.
     pub fn is_sole_voter_node(&self) -> bool {
         let mut voters = self.log.list_active_memberships().flat_map(|active| &active.voters);
@@ -36,9 +47,6 @@ impl RaftNode {
 
     /// Returns the nodes outside the electorate whose votes a recovery needs.
     pub fn list_witnesses(&self) -> Vec<NodeId> {
-        if !self.is_unproven_sole_voter() && !self.has_initial_log() {
-            return Vec::new();
-        }
         let electorate = self.list_electorate();
         let is_witness = |node: &NodeId| electorate.iter().all(|voter| voter.get_node() != *node);
         self.placed_peers.iter().copied().filter(is_witness).collect()

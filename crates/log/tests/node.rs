@@ -6,7 +6,7 @@ use tailfold_log::{Lane, LogConfig, NodeError, Resources, open_lanes, write_boot
 use tailfold_protocol::{
     ConnectionId, Error, GroupId, NodeId, Now, RequestId, Role,
     access::{Grant, Token, TokenRole},
-    cluster::{ClusterMap, KnownPlacements, NodeInfo},
+    cluster::{ClusterMap, GroupPlacement, KnownPlacements, NodeInfo},
     machine::{Event, Executor, Network, StateMachine, Target},
     message::{Message, Request, Response},
     placement::assign_initial_placements,
@@ -319,14 +319,14 @@ fn refuses_a_request_for_an_unknown_group() {
 #[test]
 fn a_sole_voter_refuses_a_client_whose_later_map_names_other_replicas() {
     let mut node = Node::start(&create_disk(), "a").unwrap();
-    for (version, sole_groups, expects_refusal) in
-        [(1, vec![], false), (2, vec![GroupId(0)], false), (2, vec![], true)]
-    {
+    for (version, node_count, expects_refusal) in [(1, 3, false), (2, 1, false), (2, 3, true)] {
+        let replicas = (0..node_count).map(|index| NodeId::new(Role::Log, index)).collect();
+        let placements = BTreeMap::from([(GroupId(0), GroupPlacement { replicas })]);
         let rank = ClusterMap { version, ..ClusterMap::new(1, 3, Default::default()) }.get_rank();
         let request = Request::Shard(ShardRequest::GetStatus);
         let messages = vec![
             Message::Authenticate(Token(AUDITOR_TOKEN.into())),
-            Message::KnownPlacements(KnownPlacements { rank, sole_groups }),
+            Message::KnownPlacements(KnownPlacements { rank, placements }),
             Message::Request { id: RequestId(1), group: GroupId(0), request },
         ];
         let response = node.exchange_messages(Role::Client, messages).sent.pop();

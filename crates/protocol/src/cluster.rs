@@ -70,14 +70,17 @@ pub struct MapRank {
 pub struct KnownPlacements {
     /// That of the client's first map with these placements.
     pub rank: MapRank,
-    /// The groups that are placed on that node alone.
-    pub sole_groups: Vec<GroupId>,
+    /// Those that include the node.
+    pub placements: BTreeMap<GroupId, GroupPlacement>,
 }
 
 impl KnownPlacements {
-    /// Returns whether a later map than `map` places `group` on another node.
+    /// Returns whether a later map than `map` places `group` on a node that `map` does not.
     pub fn has_later_peer(&self, map: &ClusterMap, group: GroupId) -> bool {
-        self.rank > map.get_rank() && !self.sole_groups.contains(&group)
+        let is_known =
+            |node| map.get_placement(group).is_some_and(|own| own.replicas.contains(node));
+        self.rank > map.get_rank()
+            && self.placements.get(&group).is_none_or(|later| !later.replicas.iter().all(is_known))
     }
 }
 

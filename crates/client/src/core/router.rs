@@ -59,12 +59,12 @@ impl Link {
         let Some(connection) = self.connection.filter(|_| self.is_established) else { return };
         if network.get_wire_version(connection) >= FormatVersion::V4 {
             let Target { node, lane, .. } = self.target;
-            let is_sole = |group: &GroupId| {
-                map.get_lane(*group) == lane
-                    && map.get_placement(*group).is_some_and(|placed| placed.replicas == [node])
-            };
-            let sole_groups = map.list_groups().filter(is_sole).collect();
-            let placements = KnownPlacements { rank, sole_groups };
+            let groups = map.list_groups().filter(|group| map.get_lane(*group) == lane);
+            let placements = groups.filter_map(|group| {
+                let placement = map.get_placement(group)?;
+                placement.replicas.contains(&node).then(|| (group, placement.clone()))
+            });
+            let placements = KnownPlacements { rank, placements: placements.collect() };
             network.send(connection, &Message::KnownPlacements(placements));
         }
     }

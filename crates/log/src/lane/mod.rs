@@ -197,7 +197,7 @@ impl Lane {
         let disconnected_peers = lane.peers.tick(network);
         for (group, replica) in &mut self.replicas {
             disconnected_peers.iter().for_each(|peer| replica.handle_peer_disconnection(*peer));
-            let awaits_map = replica.get_raft().is_unproven_sole_voter()
+            let awaits_map = replica.get_raft().get_leader().is_none()
                 && lane.sessions.has_later_peer(&lane.info.map, *group);
             replica.tick(&lane.info, &mut lane.peers, awaits_map);
         }

@@ -59,8 +59,8 @@ use crate::{
 };
 
 const REDEMPTION_TICKS: u64 = 2 * TICKS_PER_SECOND;
-/// A sole voter that starts without a proof gives peers and gateways this long to bring it a later map.
-/// They dial it several times a second, and their kernels repeat a lost SYN after one second.
+/// A replica starts no recovery for this long after its start, so that a later map can reach it.
+/// Peers and gateways dial several times a second, and a kernel repeats a lost SYN after one second.
 const MAP_COLLECTION_TICKS: u64 = 3 * TICKS_PER_SECOND / 2;
 /// A follower with more unapplied bytes than this would stall clients if it became the leader.
 const MAX_UNAPPLIED_BYTES_TO_LEAD: u64 = 4 << 20;
@@ -97,6 +97,7 @@ impl Replica {
         let mut random = Xoshiro256PlusPlus::seed_from_u64(seed);
         let mut raft = restore_raft(&lane.node, group, &opened, stored, random.random())?;
         raft.set_placement(lane.get_placement(group));
+        raft.set_awaits_placement(true);
         let (service, decode_failure) = restore_service(
             (&lane.node, random.random()),
             group,
@@ -270,7 +271,7 @@ impl Replica {
         !has_committing_leader && self.tick_count < TICKS_PER_SECOND
     }
 
-    /// With `awaits_map`, a client has a later map that names a witness, so no election starts.
+    /// With `awaits_map`, a client has a later map that names a witness, so no recovery starts.
     pub fn tick(&mut self, lane: &LaneInfo, peers: &mut Peers, awaits_map: bool) {
         self.tick_count += 1;
         self.is_history_private &= self.raft.is_sole_voter_node();
@@ -296,9 +297,9 @@ impl Replica {
         }
         let view = lane.view_group(self.group, peers);
         let is_collecting_maps =
-            self.tick_count < MAP_COLLECTION_TICKS && self.raft.is_unproven_sole_voter();
+            self.tick_count < MAP_COLLECTION_TICKS && !self.raft.is_new_replicated_group();
+        self.raft.set_awaits_placement(awaits_map || is_collecting_maps);
         let candidacy = match self.can_campaign(lane) {
-            _ if awaits_map || is_collecting_maps => Candidacy::Ineligible,
             false if self.must_share_log(lane) => Candidacy::Normal,
             false => Candidacy::Ineligible,
             true if view.placement.first() == Some(&view.node) => Candidacy::Preferred,

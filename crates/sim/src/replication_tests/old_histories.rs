@@ -134,3 +134,37 @@ fn two_reinstalled_nodes_do_not_recover_from_a_lagging_third() {
         simulation.require_convergence()
     });
 }
+
+#[test]
+fn old_disks_on_a_minority_do_not_recover_an_earlier_membership() {
+    for is_drained in [false, true] {
+        run_scenario(5, 3, |simulation, nodes| {
+            let [first, second, lagging] = [nodes[0], nodes[1], nodes[2]];
+            let mut others = simulation.list_log_nodes();
+            others.retain(|node| !nodes.contains(node));
+            let mut images =
+                [first, second].map(|node| simulation.world.get_host(node).disk.capture_image());
+            simulation.world.kill_process(lagging);
+            if is_drained {
+                simulation.apply_change(Change::SetDraining { node: second, is_draining: true })?;
+                images[1] = DiskImage::default();
+            } else {
+                simulation.apply_change(Change::SetReplicaCount(5))?;
+            }
+            simulation.measure_append_latency(20 * SECOND)?;
+            for (node, image) in [first, second].into_iter().zip(&images) {
+                simulation.world.cut_power(node);
+                simulation.world.get_host(node).disk.restore_image(image);
+            }
+            // The clients notice that their connections are lost.
+            simulation.append_one_input(15 * SECOND)?;
+            simulation.block_paths(nodes, &others, false);
+            nodes.iter().try_for_each(|node| simulation.start_node(*node))?;
+            simulation.append_one_input(5 * SECOND)?;
+            simulation.run_for(5 * SECOND)?;
+            assert_eq!(simulation.fetch_status(first)?.unwrap().leader, None);
+            simulation.heal_network();
+            simulation.require_convergence()
+        });
+    }
+}
