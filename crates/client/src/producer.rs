@@ -121,11 +121,27 @@ pub struct Producer {
     failure_flag: FailureFlag,
 }
 
+/// Fails a producer if it is dropped while it holds the producer's flag.
+struct CancellationGuard<'a>(Option<&'a FailureFlag>);
+
+impl Drop for CancellationGuard<'_> {
+    fn drop(&mut self) {
+        if let Some(flag) = self.0 {
+            flag.set_flag(&"submit_batch was cancelled after a part of its batch");
+        }
+    }
+}
+
 impl Producer {
     /// Submits `batch` without waiting for its results. Waits while a shard's buffer is full.
+    ///
+    /// Dropping the future after it has submitted a part of `batch` fails this producer
+    /// ([`Self::has_failed`]), and leaves the outcome of that batch unknown. Otherwise, no record of
+    /// it is submitted.
     pub async fn submit_batch(&mut self, batch: RecordBatch) -> PendingBatch {
         let (parts, has_idempotency_key) = batch.into_parts();
         let mut pending_parts = Vec::with_capacity(parts.len());
+        let mut guard = CancellationGuard(None);
         for part in parts {
             let permit = match self.try_acquire_budget(part.shard, &part.records) {
                 Some(permit) => permit,
@@ -136,7 +152,9 @@ impl Producer {
             };
             let pending = self.queue_append(part.shard, part.records, part.indexes.len(), permit);
             pending_parts.push((part.indexes, pending));
+            guard.0 = Some(&self.failure_flag);
         }
+        guard.0 = None;
         self.wake_threads();
         PendingBatch::new(pending_parts, has_idempotency_key)
     }
@@ -192,5 +210,43 @@ impl Producer {
 
     fn wake_threads(&self) {
         self.client.shared.drivers.iter().for_each(|driver| driver.wake_thread());
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use futures_util::FutureExt;
+    use tailfold_protocol::{
+        AppId,
+        cluster::{ClusterMap, GroupPlacement},
+        memory::MemoryBudget,
+    };
+
+    use super::*;
+
+    #[test]
+    fn a_cancellation_inside_a_batch_fails_the_producer() {
+        let map = ClusterMap {
+            shards: vec![GroupPlacement { replicas: Vec::new() }],
+            ..ClusterMap::new(1, 3, Default::default())
+        };
+        let (client, _core) = Client::new_without_threads(
+            "test",
+            Default::default(),
+            map.into(),
+            MemoryBudget::new(0),
+            0,
+        );
+        let data = vec![0; 1 << 20];
+        let record = AppendRecord { app: AppId(0), key: "m", idempotency_key: b"", data: &data };
+        // Nothing drives the core, so the buffer is full after three records.
+        for (record_count, is_complete, has_failed) in
+            [(1, true, false), (4, false, true), (1, false, false)]
+        {
+            let (mut producer, mut batch) = (client.create_producer(), client.create_batch());
+            (0..record_count).for_each(|_| batch.push(&record).unwrap());
+            assert_eq!(producer.submit_batch(batch).now_or_never().is_some(), is_complete);
+            assert_eq!(producer.has_failed(), has_failed, "record_count={record_count}");
+        }
     }
 }

@@ -2,10 +2,7 @@
 
 use std::{
     collections::VecDeque,
-    sync::{
-        Arc,
-        atomic::{AtomicBool, Ordering},
-    },
+    sync::{Arc, OnceLock},
 };
 
 use tailfold_protocol::{
@@ -30,15 +27,15 @@ pub type AppendCallback = Box<dyn FnOnce(Result<AppendResult, AppendError>) + Se
 
 /// Shared by appends that must not overtake each other. The first failure sets it.
 #[derive(Clone, Debug, Default)]
-pub struct FailureFlag(Arc<AtomicBool>);
+pub struct FailureFlag(Arc<OnceLock<String>>);
 
 impl FailureFlag {
     pub fn is_set(&self) -> bool {
-        self.0.load(Ordering::Acquire)
+        self.0.get().is_some()
     }
 
-    fn set_flag(&self) {
-        self.0.store(true, Ordering::Release);
+    pub(crate) fn set_flag(&self, cause: &dyn ToString) {
+        self.0.get_or_init(|| cause.to_string());
     }
 }
 
@@ -56,22 +53,41 @@ pub struct ShardAppend {
 
 impl ShardAppend {
     pub(super) fn fail_append(self, error: AppendError) {
-        self.failure_flag.iter().for_each(FailureFlag::set_flag);
+        if let (Some(flag), AppendError::NotSaved(cause) | AppendError::OutcomeUnknown(cause)) =
+            (&self.failure_flag, &error)
+        {
+            flag.set_flag(cause);
+        }
         (self.callback)(Err(error));
     }
 }
 
-/// Appends that are in no batch yet, with their deadlines.
-pub(super) type AppendQueue = VecDeque<(ShardAppend, MonotonicTime)>;
+/// A submitted append that has no result yet.
+pub(super) struct QueuedAppend {
+    pub(super) append: ShardAppend,
+    pub(super) deadline: MonotonicTime,
+    /// The size of its records, also while a batch holds them.
+    size_bytes: usize,
+    /// It is merged with no other append, because it may have caused the refusal of a batch.
+    pub(super) is_isolated: bool,
+}
+
+impl QueuedAppend {
+    pub(super) fn new(append: ShardAppend, deadline: MonotonicTime) -> Self {
+        Self { size_bytes: append.records.get_size_bytes(), append, deadline, is_isolated: false }
+    }
+}
+
+/// In submission order, and so in order of their deadlines.
+pub(super) type AppendQueue = VecDeque<QueuedAppend>;
 
 /// One or more appends under one sequence.
 pub(super) struct Batch {
     pub(super) message: Message,
-    /// Their records have moved to `message`.
-    pub(super) appends: Vec<ShardAppend>,
+    /// Their records have moved to `message`, where they follow those of the expired appends.
+    pub(super) appends: AppendQueue,
     pub(super) size_bytes: usize,
     record_count: usize,
-    pub(super) deadline: MonotonicTime,
     pub(super) sent_at: MonotonicTime,
     /// The latest transmission, until it is answered.
     pub(super) request_id: Option<RequestId>,
@@ -92,17 +108,19 @@ impl Batch {
     /// Merges the first appends of `queue`. Returns `None` if none is left to send.
     pub(super) fn from_queue(shard: GroupId, queue: &mut AppendQueue) -> Option<Self> {
         let mut records = AppendBatch::default();
-        let mut appends = Vec::new();
-        let (mut batch_deadline, mut record_count) = (None, 0);
-        while let Some((mut append, deadline)) = queue.pop_front_if(|(append, _)| {
-            appends.is_empty()
-                || (records.get_size_bytes() + append.records.get_size_bytes()
-                    <= TARGET_BATCH_BYTES
-                    && record_count + append.record_count <= TARGET_BATCH_RECORDS)
+        let mut appends = AppendQueue::new();
+        let mut record_count = 0;
+        while let Some(mut queued) = queue.pop_front_if(|queued| {
+            appends.front().is_none_or(|first| {
+                !(first.is_isolated || queued.is_isolated)
+                    && records.get_size_bytes() + queued.size_bytes <= TARGET_BATCH_BYTES
+                    && record_count + queued.append.record_count <= TARGET_BATCH_RECORDS
+            })
         }) {
-            if append.failure_flag.as_ref().is_some_and(FailureFlag::is_set) {
-                let cause = "an earlier append of the same producer failed".into();
-                append.fail_append(AppendError::NotSaved(Error::Unavailable(cause)));
+            let append = &mut queued.append;
+            if let Some(cause) = append.failure_flag.as_ref().and_then(|flag| flag.0.get()) {
+                let cause = format!("an earlier append of the same producer failed: {cause}");
+                queued.append.fail_append(AppendError::NotSaved(Error::Unavailable(cause)));
                 continue;
             }
             let bytes = std::mem::take(&mut append.records.0);
@@ -112,8 +130,10 @@ impl Batch {
                 records.0.extend_from_slice(&bytes);
             }
             record_count += append.record_count;
-            appends.push(append);
-            batch_deadline.get_or_insert(deadline);
+            appends.push_back(queued);
+        }
+        if appends.is_empty() {
+            return None;
         }
         let append = Append {
             producer: ProducerId(0),
@@ -124,7 +144,6 @@ impl Batch {
             secret: 0,
         };
         Some(Self {
-            deadline: batch_deadline?,
             size_bytes: append.records.get_size_bytes(),
             message: build_request(shard, Request::Shard(ShardRequest::Append(append))),
             appends,
@@ -134,6 +153,23 @@ impl Batch {
             response: None,
             may_be_saved: false,
         })
+    }
+
+    /// Moves the appends back to the front of `queue`, with their records.
+    pub(super) fn requeue_appends(mut self, queue: &mut AppendQueue) {
+        let mut bytes = std::mem::take(&mut self.get_append().records.0);
+        for mut queued in self.appends.into_iter().rev() {
+            queued.append.records.0 = bytes.split_off(bytes.len() - queued.size_bytes);
+            queue.push_front(queued);
+        }
+    }
+
+    pub(super) fn has_expired_append(&self) -> bool {
+        self.count_awaited_records() < self.record_count
+    }
+
+    fn count_awaited_records(&self) -> usize {
+        self.appends.iter().map(|queued| queued.append.record_count).sum()
     }
 
     pub(super) fn is_outcome_unknown(&self) -> bool {
@@ -150,7 +186,7 @@ impl Batch {
     }
 
     pub(super) fn check_response(&self, response: Response) -> Result<AppendResult, Error> {
-        let record_count: usize = self.appends.iter().map(|append| append.record_count).sum();
+        let record_count = self.record_count;
         match response {
             Response::Shard(ShardResponse::Appended(result))
                 if result.outcomes.len() == record_count =>
@@ -162,11 +198,16 @@ impl Batch {
     }
 
     pub(super) fn complete_appends(self, result: AppendResult) {
-        let mut outcomes = result.outcomes.into_iter();
-        for append in self.appends {
+        let expired_count = self.record_count - self.count_awaited_records();
+        let mut outcomes = result.outcomes.into_iter().skip(expired_count);
+        for QueuedAppend { append, .. } in self.appends {
             let outcomes: Vec<_> = outcomes.by_ref().take(append.record_count).collect();
-            if outcomes.iter().any(|outcome| matches!(outcome, AppendOutcome::Refused(_))) {
-                append.failure_flag.iter().for_each(FailureFlag::set_flag);
+            for outcome in &outcomes {
+                if let (AppendOutcome::Refused(refusal), Some(flag)) =
+                    (outcome, &append.failure_flag)
+                {
+                    flag.set_flag(&Error::from(*refusal));
+                }
             }
             (append.callback)(Ok(AppendResult { timestamp: result.timestamp, outcomes }));
         }
@@ -183,7 +224,7 @@ mod tests {
             let (records, callback) = (AppendBatch(vec![0; 64 << 10]), Box::new(drop));
             let append =
                 ShardAppend { app: AppId(0), records, record_count, failure_flag: None, callback };
-            let mut queue = AppendQueue::from([(append, MonotonicTime(0))]);
+            let mut queue = AppendQueue::from([QueuedAppend::new(append, MonotonicTime(0))]);
             let batch = Batch::from_queue(GroupId(0), &mut queue).unwrap();
             assert_eq!(batch.get_window_bytes(), expected_bytes);
         }

@@ -11,6 +11,8 @@
 //! - `NotSaved` is reported only if every transmission of the batch, or of an earlier batch of the
 //!   session, was refused. The session is then abandoned, so the gap is never filled.
 //! - An append whose `failure_flag` is set is not sent.
+//! - An append's timeout fails no other append. If it may be saved, its batch is resent until every
+//!   batch has expired, so that later ones get their results.
 
 use std::{collections::VecDeque, time::Duration};
 
@@ -22,7 +24,7 @@ use tailfold_protocol::{
 };
 
 use super::{
-    batch::{AppendQueue, Batch, ShardAppend},
+    batch::{AppendQueue, Batch, QueuedAppend, ShardAppend},
     compute_backoff,
     context::{Context, Owner, build_request},
     is_transient,
@@ -93,7 +95,7 @@ impl ShardProducer {
     pub(super) fn submit_append(&mut self, append: ShardAppend, deadline: MonotonicTime) {
         let size_bytes = append.records.get_size_bytes();
         match Error::check_size("the batch", size_bytes, MAX_APPEND_BATCH_BYTES) {
-            Ok(()) => self.queue.push_back((append, deadline)),
+            Ok(()) => self.queue.push_back(QueuedAppend::new(append, deadline)),
             Err(error) => append.fail_append(AppendError::NotSaved(error)),
         }
     }
@@ -171,6 +173,9 @@ impl ShardProducer {
             Error::SequenceGap { .. } => {}
             // Only an accepted retry reveals whether an earlier transmission was saved.
             Error::DiskFull { .. } if is_unknown => {}
+            Error::PermissionDenied(_) if !is_unknown && !self.batches.is_empty() => {
+                return self.isolate_refused_appends(error);
+            }
             _ if is_transient(&error, self.failure_count) => {}
             _ if matches!(self.session, Session::Open { .. }) => return self.fail_batches(error),
             _ => {
@@ -192,6 +197,45 @@ impl ShardProducer {
         }
     }
 
+    /// Abandons a session in which no remaining batch is saved, and queues their appends again.
+    fn requeue_batches(&mut self) {
+        self.batches.drain(..).rev().for_each(|batch| batch.requeue_appends(&mut self.queue));
+        self.close_session();
+    }
+
+    /// Handles a final refusal of the oldest batch that one of its appends can have caused. Fails
+    /// that append if it was alone, and otherwise sends each one again by itself.
+    fn isolate_refused_appends(&mut self, error: Error) {
+        let batch = &mut self.batches[0];
+        if batch.appends.len() == 1 && !batch.has_expired_append() {
+            let refused = batch.appends.pop_front().expect("it has one element");
+            refused.append.fail_append(AppendError::NotSaved(error));
+        }
+        batch.appends.iter_mut().for_each(|queued| queued.is_isolated = true);
+        self.requeue_batches();
+        self.window = 1;
+    }
+
+    /// Fails the appends whose deadline is at most `now`.
+    fn expire_appends(&mut self, now: MonotonicTime, error: &Error) {
+        let is_expired = |queued: &QueuedAppend| queued.deadline <= now;
+        match self.batches.back() {
+            None => {}
+            Some(last) if last.appends.back().is_none_or(is_expired) => {
+                self.fail_batches(error.clone());
+            }
+            Some(_) if !self.batches[0].is_outcome_unknown() => self.requeue_batches(),
+            Some(_) => {
+                for Batch { appends, .. } in &mut self.batches {
+                    while let Some(queued) = appends.pop_front_if(|queued| is_expired(queued)) {
+                        queued.append.fail_append(AppendError::OutcomeUnknown(error.clone()));
+                    }
+                }
+            }
+        }
+        self.fail_queue(now, error);
+    }
+
     fn fail_batches(&mut self, error: Error) {
         // A batch can be saved only after all earlier ones.
         let mut is_unknown = true;
@@ -203,7 +247,7 @@ impl ShardProducer {
             }
             let classify =
                 if is_unknown { AppendError::OutcomeUnknown } else { AppendError::NotSaved };
-            for append in batch.appends {
+            for QueuedAppend { append, .. } in batch.appends {
                 append.fail_append(classify(error.clone()));
             }
         }
@@ -212,8 +256,8 @@ impl ShardProducer {
 
     /// Fails the queued appends whose deadline is at most `time`.
     fn fail_queue(&mut self, time: MonotonicTime, error: &Error) {
-        while let Some((append, _)) = self.queue.pop_front_if(|(_, deadline)| *deadline <= time) {
-            append.fail_append(AppendError::NotSaved(error.clone()));
+        while let Some(queued) = self.queue.pop_front_if(|queued| queued.deadline <= time) {
+            queued.append.fail_append(AppendError::NotSaved(error.clone()));
         }
     }
 
@@ -227,8 +271,8 @@ impl ShardProducer {
 
     /// Returns the deadline of the oldest append.
     pub(super) fn get_deadline(&self) -> Option<MonotonicTime> {
-        let batch_deadline = self.batches.front().map(|batch| batch.deadline);
-        batch_deadline.or(self.queue.front().map(|(_, deadline)| *deadline))
+        let sent = self.batches.iter().find_map(|batch| batch.appends.front());
+        sent.or(self.queue.front()).map(|queued| queued.deadline)
     }
 
     fn is_awaiting_response(&self) -> bool {
@@ -245,8 +289,7 @@ impl ShardProducer {
         let now = context.now;
         if now >= self.get_deadline()? {
             let error = context.router.describe_timeout(self.shard, self.last_error.clone());
-            self.fail_batches(error.clone());
-            self.fail_queue(now, &error);
+            self.expire_appends(now, &error);
         }
         let deadline = self.get_deadline()?;
         let Some(destination) = self.update_destination(context) else {
@@ -272,6 +315,10 @@ impl ShardProducer {
             self.batches.range(..self.sent_count).map(Batch::get_window_bytes).sum();
         while self.sent_count < self.window && sent_bytes < MAX_SENT_BYTES {
             if self.sent_count == self.batches.len() {
+                // New batches would prolong the resends of an expired append without a bound.
+                if self.batches.front().is_some_and(Batch::has_expired_append) {
+                    break;
+                }
                 if now < flush_time && !self.queue.is_empty() {
                     next_poll = next_poll.min(flush_time);
                     break;

@@ -1,6 +1,7 @@
 //! The client core against a model shard, in virtual time.
 
 mod model;
+mod shared_sessions;
 
 use std::{
     sync::mpsc::{self, Receiver},
