@@ -173,8 +173,9 @@ impl GatewayClient {
         wait: Option<Duration>,
     ) -> Result<AppendReply, HttpError> {
         let query = wait.map(|wait| format!("?wait={}ms", wait.as_millis())).unwrap_or_default();
-        let mut request =
-            self.create_request(Method::POST, &format!("workloads/{key}/inputs{query}")).body(data);
+        let request = self.create_request(Method::POST, &format!("workloads/{key}/inputs{query}"));
+        // reqwest omits the length of an empty body.
+        let mut request = request.header("Content-Length", data.len()).body(data);
         if let Some(idempotency_key) = idempotency_key {
             request = request.header("Idempotency-Key", idempotency_key);
         }

@@ -101,6 +101,7 @@ impl ApiError {
             StatusCode::BAD_REQUEST
                 | StatusCode::FORBIDDEN
                 | StatusCode::NOT_FOUND
+                | StatusCode::LENGTH_REQUIRED
                 | StatusCode::PAYLOAD_TOO_LARGE
                 | StatusCode::UNSUPPORTED_MEDIA_TYPE
         )

@@ -1,7 +1,12 @@
-"""Appends that wait for their outputs. Each attempt repeats one idempotency key."""
+"""Appends that wait for their outputs.
+
+Each attempt repeats one idempotency key until the record has a receipt. Later ones name that
+receipt, because the key can expire during the wait.
+"""
 
 from datetime import datetime
 from time import monotonic
+from urllib.parse import quote, urlencode
 
 from ._appends import encode_line, ensure_idempotency_key, include_other_appends
 from ._errors import Outcome, TailfoldError, parse_error
@@ -10,7 +15,7 @@ from ._types import CallResult, Record, parse_output
 
 
 def call_workload(
-    transport: Transport, path: str, record: Record, wait_s: float, timeout_s: float
+    transport: Transport, app_path: str, record: Record, wait_s: float, timeout_s: float
 ) -> CallResult:
     line = encode_line(*record)
     body = ensure_idempotency_key(line).encode()
@@ -21,20 +26,42 @@ def call_workload(
         # An attempt must end before its socket times out.
         attempt_s = max(0.0, min(deadline - monotonic(), timeout_s / 2, ATTEMPT_TIMEOUT_S / 2))
         try:
-            result = _call_once(transport, f"{path}?wait={attempt_s:.3f}s", record.key, body)
+            wait = f"{attempt_s:.3f}s"
+            result = (result and _wait_once(transport, app_path, record.key, result, wait)) or (
+                _call_once(transport, f"{app_path}/inputs?wait={wait}", record.key, body)
+            )
             outcome, backoff = "saved", Backoff(timeout_s)
         except TailfoldError as error:
             # A refused retry says nothing about an earlier transmission.
             if outcome == "not_saved" or error.outcome == "saved":
                 outcome = error.outcome or "unknown"
+            if error.code == "history_lost":
+                outcome = "unknown"
             if not backoff.wait_for_retry(error):
                 failure = TailfoldError(error.code, error.message, outcome)
                 raise include_other_appends(failure, line) from error
     return result
 
 
+def _wait_once(
+    transport: Transport, app_path: str, key: str, saved: CallResult, wait: str
+) -> CallResult | None:
+    """Returns None if the gateway is older than release 0.4, and waits only in an append."""
+    query = urlencode({"offset": saved.offset, "timestamp": saved.timestamp.isoformat()})
+    path = f"{app_path}/workloads/{quote(key, safe='')}/result?{query}&wait={wait}"
+    try:
+        return _parse_result(key, transport.send_request("GET", path))
+    except TailfoldError as error:
+        if error.code == "not_found" and error.message.startswith("no endpoint"):
+            return None
+        raise
+
+
 def _call_once(transport: Transport, path: str, key: str, body: bytes) -> CallResult:
-    response = transport.send_request("POST", path, body)
+    return _parse_result(key, transport.send_request("POST", path, body))
+
+
+def _parse_result(key: str, response: bytes) -> CallResult:
     if not response.endswith(b"\n"):
         raise TailfoldError("connection_failed", "the response ended before its line")
     [line] = parse_lines(response)

@@ -248,7 +248,7 @@ class Client:
         wait_s: float = 10.0,
     ) -> CallResult:
         """Saves one record exactly once, and waits up to `wait_s` for that input's outputs."""
-        path, record = _build_path(app, None, "/inputs"), Record(key, data, idempotency_key)
+        path, record = _build_path(app), Record(key, data, idempotency_key)
         return call_workload(self._transport, path, record, wait_s, self._timeout_s)
 
     def query(self, app: str, key: str, argument: str | None = None) -> LiveState:

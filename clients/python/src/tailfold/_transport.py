@@ -5,6 +5,7 @@ import ipaddress
 import json
 import os
 import random
+import selectors
 import ssl
 import time
 from collections import deque
@@ -20,6 +21,11 @@ ATTEMPT_TIMEOUT_S = 12.0
 _MAX_BACKOFF_S = 0.5
 _READ_SIZE_BYTES = 1 << 20
 _MAX_IDLE_CONNECTIONS = 16
+# A gateway closes a connection after 120 s, which must not coincide with a request.
+_MAX_IDLE_DURATION_S = 60.0
+
+# The process id and URL index, the connection, and the time of its last response.
+_IdleConnection = tuple[tuple[int, int], http.client.HTTPConnection, float]
 
 
 class Backoff:
@@ -60,6 +66,16 @@ def _is_loopback(host: str) -> bool:
         return host == "localhost"
 
 
+def _is_open(connection: http.client.HTTPConnection) -> bool:
+    """An idle socket is readable once its peer has closed it. A request on it would fail with an
+    unknown outcome."""
+    if connection.sock is None:
+        return False
+    with selectors.DefaultSelector() as selector:
+        selector.register(connection.sock, selectors.EVENT_READ)
+        return not selector.select(0)
+
+
 class Transport:
     """Sends each request once, to the current gateway. A transient failure selects the next."""
 
@@ -77,8 +93,8 @@ class Transport:
         self._headers = {"Authorization": f"Bearer {token}"}
         uses_tls = any(url.scheme == "https" for url in self._urls)
         self._tls_context = ssl.create_default_context(cafile=ca_file) if uses_tls else None
-        # Each has its process id and URL index. A forked process must not share a socket.
-        self._idle_connections: deque[tuple[tuple[int, int], http.client.HTTPConnection]] = deque()
+        # A forked process must not share a socket.
+        self._idle_connections: deque[_IdleConnection] = deque()
         self._attempt_timeout_s = min(timeout_s, ATTEMPT_TIMEOUT_S)
 
     def close(self) -> None:
@@ -111,7 +127,7 @@ class Transport:
             if partial_line or response.length:
                 raise http.client.IncompleteRead(partial_line)
 
-    def _pop_idle_connection(self) -> tuple[tuple[int, int], http.client.HTTPConnection] | None:
+    def _pop_idle_connection(self) -> _IdleConnection | None:
         try:
             return self._idle_connections.pop()
         except IndexError:
@@ -119,9 +135,11 @@ class Transport:
 
     def _get_connection(self, url_index: int) -> http.client.HTTPConnection:
         while (idle := self._pop_idle_connection()) is not None:
-            if idle[0] == (os.getpid(), url_index):
-                return idle[1]
-            idle[1].close()
+            owner, connection, used_at_s = idle
+            is_recent = time.time() - used_at_s < _MAX_IDLE_DURATION_S
+            if owner == (os.getpid(), url_index) and is_recent and _is_open(connection):
+                return connection
+            connection.close()
         url = self._urls[url_index]
         if url.scheme == "https":
             return http.client.HTTPSConnection(url.netloc, context=self._tls_context)
@@ -167,7 +185,7 @@ class Transport:
             raise
         finally:
             if is_reusable and len(self._idle_connections) < _MAX_IDLE_CONNECTIONS:
-                self._idle_connections.append(((os.getpid(), url_index), connection))
+                self._idle_connections.append(((os.getpid(), url_index), connection, time.time()))
             else:
                 connection.close()
 

@@ -101,6 +101,9 @@ impl LineEncoder {
         self.buffer.reserve(128 + 2 * outputs.map_or(0, OutputBatch::get_size_bytes));
         self.write_integer(r#"{"offset":"#, receipt.offset.0);
         self.write_timestamp(receipt.timestamp);
+        if receipt.is_duplicate {
+            self.write_raw(r#","duplicate":true"#);
+        }
         if let Some(key) = key {
             self.write_value(r#","key":"#, key);
         }

@@ -4,17 +4,20 @@ use std::time::Duration;
 
 use axum::{
     extract::Request,
-    http::{HeaderValue, StatusCode, header::CONTENT_TYPE},
+    http::{
+        HeaderValue, StatusCode, Version,
+        header::{CONTENT_LENGTH, CONTENT_TYPE, TRANSFER_ENCODING},
+    },
     response::{IntoResponse, Response},
 };
 use serde::{Deserialize, Serialize};
-use tailfold_client::{NEW_PRODUCER, PortableProducer, RecordBatch};
+use tailfold_client::{NEW_PRODUCER, PortableProducer, Receipt, RecordBatch};
 use tailfold_protocol::{
-    AppId, Error,
+    AppId, Error, InputOffset,
     access::{Action, Scope},
     limits::MAX_RECORD_BYTES,
     records::AppendRecord,
-    text::{parse_duration, strip_byte_order_mark},
+    text::{parse_duration, parse_time, strip_byte_order_mark},
 };
 
 use super::{
@@ -74,6 +77,33 @@ impl AppendParameters {
     }
 }
 
+#[derive(Deserialize, utoipa::IntoParams)]
+#[serde(deny_unknown_fields)]
+#[into_params(parameter_in = Query)]
+pub(super) struct ReceiptParameters {
+    /// The `offset` of the append's response.
+    offset: u64,
+    /// The `timestamp` of the append's response.
+    timestamp: String,
+    /// Waits up to this long for the outputs, such as `10s`.
+    wait: String,
+    /// The encoding of the outputs.
+    #[serde(default)]
+    encoding: Encoding,
+}
+
+/// Refuses an HTTP/1 request without a length, whose body would be read as empty.
+fn check_body_length(request: &Request) -> Result<(), ApiError> {
+    let has_length =
+        [CONTENT_LENGTH, TRANSFER_ENCODING].iter().any(|name| request.headers().contains_key(name));
+    if has_length || request.version() >= Version::HTTP_2 {
+        return Ok(());
+    }
+    let message = "the request has neither Content-Length nor Transfer-Encoding; for an empty \
+                   record, send `Content-Length: 0`";
+    Err(ApiError::new(StatusCode::LENGTH_REQUIRED, "invalid_request", message))
+}
+
 /// Append one record
 ///
 /// With `wait`, the response also has `outputs`: that input's lines of `GET …/outputs`, which can be
@@ -117,6 +147,7 @@ pub(super) async fn append_input(
             }
             None => Vec::new(),
         };
+        check_body_length(&request)?;
         let body = caller.read_body(&path.app, request, "the record", MAX_RECORD_BYTES).await?;
         Ok((caller, app, path.key, idempotency_key, body, call))
     };
@@ -126,9 +157,45 @@ pub(super) async fn append_input(
         AppendRecord { app, key: &key, idempotency_key: &idempotency_key, data: &body.bytes };
     let receipt = caller.gateway.client.append(&record).await?;
     drop(body);
+    // A retry returns the first response.
+    let receipt = Receipt { is_duplicate: false, ..receipt };
+    create_call_response(caller, (app, &key), receipt, wait, encoding).await
+}
+
+/// Wait for the outputs of a saved record
+///
+/// The response is that of an append with `wait`. It needs no idempotency key, and so outlasts one.
+#[utoipa::path(
+    get, path = "/v1/apps/{app}/workloads/{key}/result", tag = "records",
+    params(WorkloadPath, ReceiptParameters),
+    responses(
+        (status = 200, body = AppendReceipt, description = "Processed"),
+        (status = 202, body = AppendReceipt, description = "Not processed within `wait`"),
+    )
+)]
+pub(super) async fn wait_for_input(
+    caller: Caller,
+    Path(path): Path<WorkloadPath>,
+    Query(parameters): Query<ReceiptParameters>,
+) -> Result<Response, ApiError> {
+    let app = caller.authorize_workload(Action::ReadOutputs, &path).await?;
+    let ReceiptParameters { offset, timestamp, wait, encoding } = parameters;
+    let (timestamp, wait) = (parse_time(&timestamp, None)?, parse_duration(&wait)?);
+    caller.gateway.client.check_wait(wait)?;
+    let receipt = Receipt { offset: InputOffset(offset), timestamp, is_duplicate: false };
+    create_call_response(caller, (app, &path.key), receipt, Some(wait), encoding).await
+}
+
+async fn create_call_response(
+    caller: Caller,
+    (app, key): (AppId, &str),
+    receipt: Receipt,
+    wait: Option<Duration>,
+    encoding: Encoding,
+) -> Result<Response, ApiError> {
     let outputs = match wait {
         Some(wait) => {
-            let outputs = caller.gateway.client.wait_for_outputs(app, &key, receipt, wait);
+            let outputs = caller.gateway.client.wait_for_outputs(app, key, receipt, wait);
             wait_until_interrupted(outputs, caller.wait_for_interruption()).await
         }
         None => Ok(None),

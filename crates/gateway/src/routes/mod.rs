@@ -46,6 +46,7 @@ pub(crate) fn create_router(gateway: Arc<Gateway>) -> Router {
         .routes(routes!(releases::redrive_faults))
         .routes(routes!(append::append_lines))
         .routes(routes!(append::append_input, read::read_inputs))
+        .routes(routes!(append::wait_for_input))
         .routes(routes!(read::read_outputs))
         .routes(routes!(read::subscribe_outputs))
         .routes(routes!(query::query_state))

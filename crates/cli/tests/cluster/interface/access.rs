@@ -15,7 +15,7 @@ async fn create_token(fixture: &Fixture, grant: Value) -> String {
 fn list_permitted_roles(method: &str, path: &str) -> &'static [&'static str] {
     match (method, path.rsplit('/').next().unwrap()) {
         ("post", "inputs") => &["producer"],
-        ("get", "outputs") => &["consumer", "auditor"],
+        ("get", "outputs" | "result") => &["consumer", "auditor"],
         (
             "get",
             "inputs" | "query" | "state" | "explain" | "verify" | "export" | "rejections"
@@ -32,8 +32,9 @@ fn list_permitted_roles(method: &str, path: &str) -> &'static [&'static str] {
 #[tokio::test]
 async fn every_operation_checks_the_token_and_its_role() {
     let mut fixture = Fixture::start().await;
-    let states_suffix =
-        format!("/states?time={}", fixture.append("a").await["timestamp"].as_str().unwrap());
+    let time = fixture.append("a").await["timestamp"].as_str().unwrap().to_owned();
+    let states_suffix = format!("/states?time={time}");
+    let result_suffix = format!("/result?offset=0&timestamp={time}&wait=50s");
     let mut tokens = vec![("unknown", "tf_unknown".to_owned())];
     for role in ["producer", "consumer", "auditor"] {
         tokens.push((role, create_token(&fixture, json!({"name": role, "role": role})).await));
@@ -49,6 +50,7 @@ async fn every_operation_checks_the_token_and_its_role() {
             .replace("{key}", "m1")
             .replace("{name}", "auditor")
             .replace("/search", "/search?text=a")
+            .replace("/result", &result_suffix)
             .replace("/states", &states_suffix);
         for method in operations.as_object().unwrap().keys() {
             let target = format!("{} {url_path}", method.to_uppercase());

@@ -104,7 +104,12 @@ impl Fixture {
     }
 
     pub async fn send(&self, target: &str, body: impl Into<reqwest::Body>) -> Reply {
-        Reply::fetch(self.build_request(target).body(body)).await
+        let (mut request, body) = (self.build_request(target), body.into());
+        // reqwest omits the length of an empty body.
+        if body.as_bytes().is_some_and(<[u8]>::is_empty) {
+            request = request.header("Content-Length", 0);
+        }
+        Reply::fetch(request.body(body)).await
     }
 
     pub async fn get(&self, path: &str) -> Reply {
