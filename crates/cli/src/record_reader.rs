@@ -4,9 +4,11 @@
 //! part of a record. No other byte changes. Input that would be split at the wrong points
 //! (CR line endings, UTF-16, binary or compressed data or indented JSON) is refused.
 
+mod repeatable_file;
+
 use std::{
     fs::File,
-    io::{self, BufRead, BufReader, Read, Seek, SeekFrom},
+    io::{self, BufRead, BufReader, Read, Seek},
     os::fd::AsFd,
     path::Path,
 };
@@ -15,6 +17,8 @@ use anyhow::{Context, ensure};
 use base64::prelude::*;
 use serde::de::IgnoredAny;
 use tailfold_protocol::{limits::MAX_RECORD_BYTES, text::strip_byte_order_mark};
+
+use self::repeatable_file::RepeatableFile;
 
 /// Leaves room for a record of the maximum size in base64 or as an escaped JSON string.
 const MAX_LINE_BYTES: usize = 8 * MAX_RECORD_BYTES;
@@ -29,22 +33,27 @@ pub enum RecordFormat {
     Raw,
 }
 
-/// An input that can be read again.
-struct RegularFile {
-    file: File,
-    /// Redirected stdin can start in the middle of its file.
-    start_bytes: u64,
-    size_bytes: u64,
+enum Source {
+    Stream(Box<dyn Read + Send>),
+    RegularFile { file: RepeatableFile, size_bytes: u64 },
+}
+
+impl Read for Source {
+    fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
+        match self {
+            Self::Stream(stream) => stream.read(buffer),
+            Self::RegularFile { file, .. } => file.read(buffer),
+        }
+    }
 }
 
 pub struct RecordReader {
-    source: BufReader<Box<dyn Read + Send>>,
+    source: BufReader<Source>,
     name: String,
     format: RecordFormat,
     line: Vec<u8>,
     decoded: Vec<u8>,
     line_number: u64,
-    regular_file: Option<RegularFile>,
     position_bytes: u64,
 }
 
@@ -56,49 +65,39 @@ impl RecordReader {
             None => (io::stdin().as_fd().try_clone_to_owned().map(File::from), "stdin".into()),
         };
         let mut file = file.with_context(|| format!("cannot open {name}"))?;
-        let (metadata, mut regular_file) = (file.metadata()?, None);
-        if metadata.is_file() {
-            let start_bytes = file.stream_position()?;
-            let size_bytes = metadata.len().saturating_sub(start_bytes);
-            regular_file = Some(RegularFile { file: file.try_clone()?, start_bytes, size_bytes });
+        let metadata = file.metadata()?;
+        if !metadata.is_file() {
+            return Ok(Self::new(Source::Stream(Box::new(file)), name, format));
         }
-        Ok(Self::new(Box::new(file), name, regular_file, format))
+        let start_bytes = file.stream_position()?;
+        let size_bytes = metadata.len().saturating_sub(start_bytes);
+        let file = RepeatableFile::new(file, start_bytes);
+        Ok(Self::new(Source::RegularFile { file, size_bytes }, name, format))
     }
 
-    /// Reads a regular file again, up to the current position. Data that is added to the file later
-    /// is not read, because the first pass has not checked it.
+    /// Reads a regular file again, after its last record. Data that is added to the file later is
+    /// not read, and any other change is an error, because the first pass has not checked it.
     pub fn rewind_file(&mut self) -> io::Result<()> {
-        let regular_file = self.regular_file.take().ok_or(io::ErrorKind::NotSeekable)?;
-        let mut file = regular_file.file.try_clone()?;
-        file.seek(SeekFrom::Start(regular_file.start_bytes))?;
-        let source = Box::new(file.take(self.position_bytes));
-        *self = Self::new(source, self.name.clone(), Some(regular_file), self.format);
+        let mut source =
+            std::mem::replace(self.source.get_mut(), Source::Stream(Box::new(io::empty())));
+        let Source::RegularFile { file, .. } = &mut source else {
+            return Err(io::ErrorKind::NotSeekable.into());
+        };
+        file.rewind_file()?;
+        *self = Self::new(source, self.name.clone(), self.format);
         Ok(())
     }
 
     /// Returns a reader of one record, the value of the command-line option `name`.
     pub fn from_argument(name: &str, value: &str) -> Self {
-        Self::new(Box::new(io::Cursor::new(value.to_owned())), name.into(), None, RecordFormat::Raw)
+        let source = Source::Stream(Box::new(io::Cursor::new(value.to_owned())));
+        Self::new(source, name.into(), RecordFormat::Raw)
     }
 
-    fn new(
-        source: Box<dyn Read + Send>,
-        name: String,
-        regular_file: Option<RegularFile>,
-        format: RecordFormat,
-    ) -> Self {
+    fn new(source: Source, name: String, format: RecordFormat) -> Self {
         let source = BufReader::with_capacity(1 << 20, source);
         let (line, decoded) = (Vec::new(), Vec::new());
-        Self {
-            source,
-            name,
-            format,
-            line,
-            decoded,
-            line_number: 0,
-            regular_file,
-            position_bytes: 0,
-        }
+        Self { source, name, format, line, decoded, line_number: 0, position_bytes: 0 }
     }
 
     /// Returns the next record and its line number, or `None` at the end. Errors name the file and
@@ -134,7 +133,10 @@ impl RecordReader {
 
     /// Returns `None` for a pipe.
     pub fn get_size_bytes(&self) -> Option<u64> {
-        self.regular_file.as_ref().map(|file| file.size_bytes)
+        match self.source.get_ref() {
+            Source::Stream(_) => None,
+            Source::RegularFile { size_bytes, .. } => Some(*size_bytes),
+        }
     }
 
     pub fn get_position_bytes(&self) -> u64 {
@@ -231,7 +233,7 @@ mod tests {
 
     fn read_all(content: &[u8], format: RecordFormat) -> anyhow::Result<Vec<Vec<u8>>> {
         let source = Box::new(io::Cursor::new(content.to_vec()));
-        let mut reader = RecordReader::new(source, "test".into(), None, format);
+        let mut reader = RecordReader::new(Source::Stream(source), "test".into(), format);
         std::iter::from_fn(|| {
             reader.read_record().map(|record| record.map(|(data, _)| data.to_vec())).transpose()
         })
@@ -281,6 +283,34 @@ mod tests {
         ] {
             let message = format!("{:#}", read_all(content, RecordFormat::Lines).unwrap_err());
             assert!(message.contains(expected_cause), "{message}");
+        }
+    }
+
+    #[test]
+    fn a_second_pass_returns_only_checked_records() {
+        let (line, line_count) = ("x".repeat(999), 3000);
+        let content = format!("{line}\n").repeat(line_count);
+        for (new_content, is_complete) in [
+            (content[..1_500_500].to_owned(), false),
+            (content[..1_500_000].to_owned(), false),
+            (content.replace('x', "y"), false),
+            (format!("{content}added\n"), true),
+        ] {
+            let file = tempfile::NamedTempFile::new().unwrap();
+            std::fs::write(&file, &content).unwrap();
+            let mut reader = RecordReader::open(Some(file.path()), RecordFormat::Lines).unwrap();
+            while reader.read_record().unwrap().is_some() {}
+            reader.rewind_file().unwrap();
+            std::fs::write(&file, new_content).unwrap();
+            let mut record_count = 0;
+            let result = loop {
+                match reader.read_record() {
+                    Ok(Some((record, _))) => assert!(record == line.as_bytes()),
+                    result => break result.map(drop),
+                }
+                record_count += 1;
+            };
+            assert_eq!((result.is_ok(), record_count == line_count), (is_complete, is_complete));
         }
     }
 

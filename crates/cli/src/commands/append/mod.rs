@@ -5,6 +5,7 @@
 
 pub(super) mod fields;
 mod interrupt;
+mod key_range;
 mod prefix;
 mod source;
 mod wait;

@@ -4,6 +4,8 @@
 //! workload's last records get unused keys and would be saved twice. A record is therefore sent
 //! only after a lookup has shown that the records of earlier runs are a prefix of its workload's.
 //! A concurrent run can pass that lookup too, so the shard also stops a run at its first conflict.
+//! A line whose workload key was changed can leave only a saved record that the input lacks, in any
+//! workload, so a run that continues an earlier one searches the application for those.
 //!
 //! With `--file`, version 0.1.0 numbered a workload's N records from N + 1. A workload that has
 //! such keys keeps that numbering.
@@ -11,9 +13,10 @@
 use std::{collections::HashMap, io::Write, sync::Arc};
 
 use anyhow::{bail, ensure};
+use futures_util::{StreamExt, TryStreamExt};
 use tailfold_client::{Client, Receipt, block_on};
 use tailfold_protocol::{
-    AppId, Timestamp,
+    AppId, Error, InputOffset, Timestamp,
     records::{AppendRecord, KeyQuery, KeyQueryBatch, KeyStatus, hash_payload},
 };
 
@@ -241,6 +244,61 @@ impl PrefixKeys {
             }
         }
         Ok(is_renumbered)
+    }
+
+    /// Fails if the complete input has both saved and new records, and lacks one that an earlier
+    /// run saved. Blocks.
+    pub(super) fn check_removed_records(&self) -> anyhow::Result<()> {
+        let has_new_records =
+            self.workloads.iter().any(|workload| workload.saved_count < workload.record_count);
+        let continued = self.workloads.iter().find(|workload| workload.saved_count > 0);
+        let Some(Workload { key, .. }) = continued.filter(|_| has_new_records) else {
+            return Ok(());
+        };
+        // The shortest prefix of `key` that the token may list is the token's own.
+        for end in (0..=key.len()).filter(|end| key.is_char_boundary(*end)) {
+            match block_on(self.find_removed_record(&key[..end])) {
+                Err(Error::PermissionDenied(_)) if end < key.len() => {}
+                result => {
+                    let Some((workload_key, offset)) = result? else { break };
+                    bail!(
+                        "the input lacks the record that an earlier run with this --idempotency-prefix saved in \
+                         workload {workload_key:?} at offset {offset}: its line was removed, or its workload key was \
+                         changed; restore the earlier lines and put new ones at the end"
+                    );
+                }
+            }
+        }
+        Ok(())
+    }
+
+    /// Returns a workload with `key_prefix` that has a key past its last record in this input, and
+    /// the offset of that key's record.
+    async fn find_removed_record(
+        &self,
+        key_prefix: &str,
+    ) -> Result<Option<(String, InputOffset)>, Error> {
+        let workloads = self.client.stream_workloads(self.app, key_prefix);
+        let mut pages = workloads.map_ok(|info| info.key).chunks(SEARCHED_WORKLOADS_PER_LOOKUP);
+        let mut buffer = Vec::new();
+        while let Some(page) = pages.next().await {
+            let keys = page.into_iter().collect::<Result<Vec<_>, _>>()?;
+            let mut queries = KeyQueryBatch::default();
+            for key in &keys {
+                let workload =
+                    self.workload_indexes.get(&**key).map(|index| &self.workloads[*index]);
+                let last_number =
+                    workload.map_or(0, |workload| workload.base_number + workload.record_count);
+                let idempotency_key = format_key(&mut buffer, &self.prefix, last_number + 1);
+                queries.push(&KeyQuery { app: self.app, key, idempotency_key, payload_hash: 0 });
+            }
+            for (key, status) in keys.into_iter().zip(self.client.find_keys(&queries).await?) {
+                if let KeyStatus::Used { offset, .. } = status {
+                    return Ok(Some((key, offset)));
+                }
+            }
+        }
+        Ok(None)
     }
 
     /// Starts another pass over the same input. With `is_checked`, that pass queues no lookups.

@@ -9,6 +9,7 @@ use tokio::sync::mpsc;
 use super::{
     Arguments,
     fields::{check_key_whitespace, select_fields},
+    key_range::KeyRange,
     prefix::{PrefixKeys, SkippedRecords},
     wait::check_permission,
 };
@@ -59,15 +60,20 @@ impl RecordSource {
         let parser = RecordParser { arguments, app, decoder: LineDecoder::default(), prefix_keys };
         let mut source = Self { reader, parser };
         if source.get_size_bytes().is_some() {
-            source.check_file().context("nothing is saved")?;
+            source.check_file(client).context("nothing is saved")?;
         }
         Ok(source)
     }
 
     /// Reads the whole file and rewinds it.
-    fn check_file(&mut self) -> anyhow::Result<()> {
+    fn check_file(&mut self, client: &Client) -> anyhow::Result<()> {
         let progress = create_byte_bar("Checking", self.get_size_bytes());
-        while self.read_record(|record| record.check_limits())? {
+        let (mut key_range, mut key) = (KeyRange::default(), String::new());
+        while self.read_record(|record| {
+            record.key.clone_into(&mut key);
+            record.check_limits()
+        })? {
+            key_range.add_key(&key, self.reader.get_line_number());
             let position_bytes = self.reader.get_position_bytes();
             if position_bytes - progress.position() >= FULL_BATCH_BYTES as u64 {
                 progress.set_position(position_bytes);
@@ -77,12 +83,16 @@ impl RecordSource {
                 keys.check_queued_records()?;
             }
         }
+        key_range.check_permission(client, self.parser.app)?;
         self.reader.rewind_file()?;
         let Some(keys) = &mut self.parser.prefix_keys else { return Ok(()) };
         let is_renumbered = keys.check_numbering(true)?;
+        if !is_renumbered && self.parser.arguments.key.is_none() {
+            keys.check_removed_records()?;
+        }
         keys.restart_numbering(!is_renumbered);
         drop(progress);
-        if is_renumbered { self.check_file() } else { Ok(()) }
+        if is_renumbered { self.check_file(client) } else { Ok(()) }
     }
 
     pub(super) fn get_size_bytes(&self) -> Option<u64> {
@@ -141,10 +151,18 @@ impl RecordSource {
                     .unwrap_or_default(),
                 end_position_bytes: self.reader.get_position_bytes(),
             };
-            if sender.blocking_send(batch).is_err() || !result? {
+            if sender.blocking_send(batch).is_err() {
                 return Ok(());
             }
+            if !result? {
+                break;
+            }
         }
+        let is_unchecked = self.get_size_bytes().is_none() && self.parser.arguments.key.is_none();
+        let keys = self.parser.prefix_keys.filter(|_| is_unchecked);
+        keys.map_or(Ok(()), |keys| keys.check_removed_records()).context(
+            "the new records are saved, and one can repeat a line under another workload key",
+        )
     }
 
     /// Passes the next record to `consume`. Returns `false` at the end of the input.

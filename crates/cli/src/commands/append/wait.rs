@@ -15,12 +15,17 @@ use crate::{output::StdoutClosed, record_printer::RecordPrinter};
 const MAX_CONCURRENT_WAIT_COUNT: usize = 256;
 
 /// Turns `--wait 10s` into `--wait=10s`. The option's value is optional, so the parser could not
-/// tell it from a following APP or KEY.
+/// tell it from a following APP or KEY. A number with a missing or wrong unit is joined too, so that
+/// the parser refuses it.
 pub fn join_wait_value(
     arguments: impl Iterator<Item = OsString>,
 ) -> impl Iterator<Item = OsString> {
     let mut arguments = arguments.peekable();
-    let is_duration = |text: &OsString| parse_duration(&text.to_string_lossy()).is_ok();
+    let is_duration = |text: &OsString| {
+        let text = text.to_string_lossy();
+        let number = text.trim_end_matches(char::is_alphabetic);
+        parse_duration(&text).is_ok() || number.parse::<f64>().is_ok()
+    };
     std::iter::from_fn(move || {
         let mut argument = arguments.next()?;
         if argument == "--wait"
@@ -79,5 +84,22 @@ impl OutputWaiter {
             result?;
         }
         Ok(())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn takes_no_number_after_wait_for_a_key() {
+        for (values, is_joined) in
+            [(["30s", "30", "1.5", "30sek"], true), (["ledger", "m1", "4711-eu", "--json"], false)]
+        {
+            for value in values {
+                let arguments = join_wait_value(["--wait", value].into_iter().map(OsString::from));
+                assert_eq!(arguments.count() == 1, is_joined, "value={value}");
+            }
+        }
     }
 }

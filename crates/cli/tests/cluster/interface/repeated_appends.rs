@@ -147,3 +147,85 @@ async fn concurrent_runs_of_different_files_save_no_line_twice() {
         assert!(saved.get_text() == contents[usize::from(first_status)], "key={key}");
     }
 }
+
+/// Makes later commands use a producer's token for the keys that start with `eu-`.
+async fn use_prefix_token(fixture: &mut Fixture) {
+    let command = "token create importer --role producer --app echo --key-prefix eu-";
+    fixture.token = fixture.run_checked(command).await.trim().into();
+}
+
+#[tokio::test]
+async fn saves_nothing_after_a_changed_workload_key() {
+    let mut fixture = Fixture::start().await;
+    use_prefix_token(&mut fixture).await;
+    let format_keyed_lines = |records| format_lines(records).replace(r#""key":""#, r#""key":"eu-"#);
+    append_content(&fixture, &format_keyed_lines("xa yb xc")).await.get_text();
+    for (records, removed_key) in [("xa zb xc", "eu-y"), ("xa yb zc", "eu-x")] {
+        let reply = append_content(&fixture, &format_keyed_lines(records)).await;
+        reply.assert_command_failure("nothing is saved: the input lacks");
+        reply.assert_command_failure(removed_key);
+    }
+    assert_eq!(fixture.get("/v1/apps/echo/workloads/eu-x").await.parse_json()["input_tail"], 2);
+    let reply = append_content(&fixture, &format_keyed_lines("xa yb xc zd")).await;
+    assert_eq!(reply.parse_json()["offset"], 0);
+    // The end of a pipe arrives after its records.
+    let reply = fixture.run_command(COMMAND, &format_keyed_lines("xa wb xc zd")).await;
+    reply.assert_command_failure("eu-y");
+}
+
+#[tokio::test]
+async fn saves_nothing_of_a_file_with_a_forbidden_key() {
+    let mut fixture = Fixture::start().await;
+    use_prefix_token(&mut fixture).await;
+    for forbidden_key in ["asia-1", "eu", "us-1"] {
+        let keys = ["eu-1", "eu-2", forbidden_key, "eu-3"];
+        let lines = keys.map(|key| json!({"key": key, "text": "a"}).to_string());
+        fixture.write_file("records.jsonl", lines.join("\n"));
+        let reply = fixture.run_command("append echo --file records.jsonl", "").await;
+        reply.assert_command_failure("nothing is saved: line 3: permission denied");
+    }
+}
+
+#[tokio::test]
+async fn a_repeated_bulk_call_marks_its_duplicates() {
+    let fixture = Fixture::start().await;
+    let line = r#"{"key":"x","text":"a","idempotency_key":"p1"}"#;
+    for expected in [json!(null), json!(true)] {
+        let result = fixture.send("POST /v1/apps/echo/inputs?wait=30s", line).await.parse_json();
+        assert_eq!(result["duplicate"], expected);
+    }
+    let reply = fixture.run_command("append echo --wait --json", line).await;
+    assert_eq!(reply.parse_json()["duplicate"], true);
+}
+
+#[tokio::test]
+async fn a_request_without_a_length_leaves_its_idempotency_key_unused() {
+    let fixture = Fixture::start().await;
+    let build_request = || {
+        let request = fixture.build_request("POST /v1/apps/echo/workloads/x/inputs");
+        request.header("Idempotency-Key", "p1")
+    };
+    let error = Reply::fetch(build_request()).await.assert_error(411, "invalid_request", "Length");
+    assert_eq!(error["outcome"], "not_saved");
+    assert_eq!(Reply::fetch(build_request().body("a")).await.parse_json()["offset"], 0);
+}
+
+#[tokio::test]
+#[should_panic(expected = "the second run saved the file again")]
+async fn saves_nothing_after_all_keys_have_expired() {
+    let fixture = Fixture::start().await;
+    let retention = r#"{"idempotency_key_lifetime":"1s","confirm_deletion":true}"#;
+    fixture.send("PUT /v1/retention", retention).await.get_text();
+    append_file(&fixture, "xa").await.get_text();
+    let request = || fixture.build_request("POST /v1/apps/echo/workloads/x/inputs");
+    // The key of this record expires no earlier than that of the file's record.
+    let append_probe = async || {
+        Reply::fetch(request().header("Idempotency-Key", "probe").body("p")).await.parse_json()
+    };
+    let first_receipt = append_probe().await;
+    wait_until("the keys have expired", async || append_probe().await != first_receipt)
+        .await
+        .unwrap();
+    append_file(&fixture, "xa").await;
+    assert!(read_inputs(&fixture).await[0] == "app", "the second run saved the file again");
+}

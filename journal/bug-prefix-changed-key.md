@@ -1,0 +1,17 @@
+# A corrected workload key saved a line twice
+
+**Found by** a model's independent test of the clients, against separate processes.
+
+**Symptom.** After a merchant id was corrected, a second `append --idempotency-prefix` saved that payment in a second
+workload and exited 0.
+
+**Cause.** The lookup covered only the records of the current file. If the line was the last one of both workloads, no
+key conflicted.
+
+**Fix.** A run with both saved and new records lists the workloads that its token covers, and looks up the key after
+the last record of each. A used one is a removed line. Comparing timestamps across workloads was rejected: an
+interrupted run leaves the same pattern. The cost is one listing of the application when an import is continued. Files
+for different workloads that share a prefix must be concatenated to be continued. A pipe is checked only at its end, so
+its line is saved and the command then fails. An input without any saved record is not checked.
+
+**Test.** `saves_nothing_after_a_changed_workload_key`.
