@@ -211,7 +211,9 @@ impl Session<'_> {
                 &mut self.appender.idempotent,
                 caller
             ),
-            ApiKey::Fetch => respond!(Fetcher::fetch_outputs, &mut self.fetcher, caller),
+            ApiKey::Fetch => {
+                respond!(Fetcher::fetch_outputs, &mut self.fetcher, caller, envelope.version)
+            }
             ApiKey::ListOffsets => respond!(list_offsets, caller),
             ApiKey::FindCoordinator => respond!(GroupApi::find_coordinator, groups),
             ApiKey::JoinGroup => {

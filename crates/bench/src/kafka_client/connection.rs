@@ -59,7 +59,11 @@ impl KafkaConnection {
 
     /// Returns a whole frame.
     pub fn encode_request<R: Request>(request: &R) -> anyhow::Result<Vec<u8>> {
-        let (version, mut frame) = (select_version::<R>(), vec![0; 4]);
+        Self::encode_request_in(select_version::<R>(), request)
+    }
+
+    fn encode_request_in<R: Request>(version: i16, request: &R) -> anyhow::Result<Vec<u8>> {
+        let mut frame = vec![0; 4];
         let header =
             RequestHeader::default().with_request_api_key(R::KEY).with_request_api_version(version);
         header.encode(&mut frame, R::header_version(version))?;
@@ -74,9 +78,16 @@ impl KafkaConnection {
     }
 
     pub async fn receive_response<R: Request>(&mut self) -> anyhow::Result<R::Response> {
+        self.receive_response_in::<R>(select_version::<R>()).await
+    }
+
+    async fn receive_response_in<R: Request>(
+        &mut self,
+        version: i16,
+    ) -> anyhow::Result<R::Response> {
         let mut frame = vec![0; self.0.read_u32().await? as usize];
         self.0.read_exact(&mut frame).await?;
-        let (version, mut frame) = (select_version::<R>(), Bytes::from(frame));
+        let mut frame = Bytes::from(frame);
         ResponseHeader::decode(&mut frame, R::Response::header_version(version))?;
         R::Response::decode(&mut frame, version)
     }
@@ -85,8 +96,16 @@ impl KafkaConnection {
         &mut self,
         request: &R,
     ) -> anyhow::Result<R::Response> {
-        self.send_request(request).await?;
-        self.receive_response::<R>().await
+        self.exchange_request_in(select_version::<R>(), request).await
+    }
+
+    pub async fn exchange_request_in<R: Request>(
+        &mut self,
+        version: i16,
+        request: &R,
+    ) -> anyhow::Result<R::Response> {
+        self.send_bytes(&Self::encode_request_in(version, request)?).await?;
+        self.receive_response_in::<R>(version).await
     }
 }
 

@@ -4,7 +4,7 @@
 //!
 //! `batches` holds every output that the consumer may see from `fetch_offset` to `scanned_end`.
 
-use std::collections::VecDeque;
+use std::{collections::VecDeque, ops::Range};
 
 use tailfold_client::OutputChunk;
 use tailfold_fair_limit::FairPermit;
@@ -91,6 +91,9 @@ pub(super) struct OutputBuffer {
     pub log_start_offset: Option<i64>,
     pub high_watermark: Option<i64>,
     pub failure: Option<Refusal>,
+    /// Puts a marker's record before `fetch_offset`, where every client discards it. kafka-python
+    /// 2.0.2 fails on a batch without records.
+    pub hides_marker_record: bool,
 }
 
 impl OutputBuffer {
@@ -106,6 +109,7 @@ impl OutputBuffer {
             log_start_offset,
             high_watermark,
             failure,
+            hides_marker_record: false,
         }
     }
 
@@ -151,15 +155,21 @@ impl OutputBuffer {
         true
     }
 
-    /// Returns the offset of a marker that takes the consumer to the high watermark, if no output
+    /// Returns the offsets of a marker that takes the consumer to the high watermark, if no output
     /// that it may see does so.
-    fn find_marker_offset(&self) -> Option<i64> {
+    fn find_marker_offsets(&self) -> Option<Range<i64>> {
         let end = self.high_watermark?.min(self.scanned_end);
-        (self.batches.is_empty() && self.fetch_offset < end).then(|| end - 1)
+        if !self.batches.is_empty() || self.fetch_offset >= end {
+            return None;
+        } else if !self.hides_marker_record {
+            return Some(end - 1..end);
+        }
+        // kafka-python ignores a last offset of 0, and would fetch the marker again without a pause.
+        (end > 1 && end - self.fetch_offset < i32::MAX.into()).then(|| self.fetch_offset - 1..end)
     }
 
     pub fn get_ready_bytes(&self) -> usize {
-        self.size_bytes + usize::from(self.find_marker_offset().is_some())
+        self.size_bytes + usize::from(self.find_marker_offsets().is_some())
     }
 
     /// Returns whether the shard has yet to send outputs that may already exist.
@@ -171,8 +181,8 @@ impl OutputBuffer {
 
     /// Copies whole batches up to `limit_bytes`. The first of a response can exceed the limit.
     pub fn copy_records(&self, limit_bytes: usize, is_first: bool) -> Vec<u8> {
-        if let Some(offset) = self.find_marker_offset() {
-            return BatchWriter::encode_marker(offset);
+        if let Some(offsets) = self.find_marker_offsets() {
+            return BatchWriter::encode_marker(offsets);
         }
         let mut records = Vec::with_capacity(limit_bytes.min(self.size_bytes));
         for batch in &self.batches {

@@ -35,6 +35,8 @@ const MAX_WAIT: Duration = Duration::from_secs(30);
 /// How long a fetch waits, whatever its `max_wait_ms`, for existing outputs after a seek.
 const LOAD_TIMEOUT: Duration = Duration::from_secs(1);
 const READER_IDLE_TIMEOUT: Duration = Duration::from_secs(30);
+/// kafka-python up to 2.0.2, whose last version this is, returns the record of a control batch.
+const LAST_VERSION_WITH_HIDDEN_MARKER: i16 = 4;
 
 type Partition = (AppId, GroupId);
 
@@ -43,10 +45,17 @@ type Partition = (AppId, GroupId);
 pub(crate) struct Fetcher {
     readers: BTreeMap<Partition, PartitionReader>,
     buffer_changed: Arc<Notify>,
+    hides_marker_record: bool,
 }
 
 impl Fetcher {
-    pub async fn fetch_outputs(&mut self, caller: &Caller, request: FetchRequest) -> FetchResponse {
+    pub async fn fetch_outputs(
+        &mut self,
+        caller: &Caller,
+        version: i16,
+        request: FetchRequest,
+    ) -> FetchResponse {
+        self.hides_marker_record = version <= LAST_VERSION_WITH_HIDDEN_MARKER;
         let started_at = Instant::now();
         let (mut selected, mut results, mut has_new_reader) = (BTreeSet::new(), Vec::new(), false);
         for topic in &request.topics {
@@ -100,6 +109,7 @@ impl Fetcher {
             return false;
         }
         let reader = PartitionReader::start(caller, partition, offset, self.buffer_changed.clone());
+        reader.lock_buffer().hides_marker_record = self.hides_marker_record;
         self.readers.insert(partition, reader);
         true
     }

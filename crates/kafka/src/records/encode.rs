@@ -1,5 +1,7 @@
 //! Writes an uncompressed record batch.
 
+use std::ops::Range;
+
 use bytes::BufMut;
 use integer_encoding::VarInt;
 
@@ -7,7 +9,7 @@ use super::{MAGIC, ProducerSequence, decode::TRANSACTION_MASK};
 
 const HEADER_BYTES: usize = 61;
 const LENGTH_END: usize = 12;
-const CHECKSUM_RANGE: std::ops::Range<usize> = 17..21;
+const CHECKSUM_RANGE: Range<usize> = 17..21;
 const ABSENT: i8 = -1;
 /// Version 0 and the type `COMMIT`.
 const MARKER_KEY: [u8; 4] = [0, 0, 0, 1];
@@ -54,10 +56,13 @@ impl BatchWriter {
         (self.time_ms, self.max_time_ms) = (time_ms, self.max_time_ms.max(time_ms));
     }
 
-    /// Returns a control batch, which moves a consumer past `offset` without returning a record.
-    pub(crate) fn encode_marker(offset: i64) -> Vec<u8> {
+    /// Returns a control batch, which moves a consumer past `offsets` without returning a record.
+    /// Its control record has the first offset.
+    pub(crate) fn encode_marker(offsets: Range<i64>) -> Vec<u8> {
+        let offset = offsets.start;
         let mut writer = Self { attributes: TRANSACTION_MASK, ..Self::new(offset, 0) };
         writer.push_record(offset, &MARKER_KEY, Some(&MARKER_VALUE), &[]);
+        writer.last_offset_delta = (offsets.end - 1 - offset) as i32;
         writer.finish_batch(Some(ProducerSequence {
             producer_id: 0,
             epoch: 0,

@@ -2,8 +2,9 @@
 
 use std::{collections::BTreeSet, io::ErrorKind, process::Stdio};
 
-use kafka_protocol::ResponseError;
+use kafka_protocol::{ResponseError, records::RecordBatchDecoder};
 use serde_json::{Value, json};
+use tailfold_bench::kafka_client::build_fetch_request;
 use tailfold_client::Client;
 use tailfold_protocol::{NodeId, Role};
 use tokio::{
@@ -160,4 +161,33 @@ async fn a_killed_gateway_resets_a_stream_that_has_no_framing() {
     fixture.cluster.kill_node(NodeId::new(Role::Gateway, 0)).unwrap();
     let result = socket.read_to_end(&mut Vec::new()).await;
     assert_eq!(result.map_err(|error| error.kind()), Err(ErrorKind::ConnectionReset));
+}
+
+/// kafka-python 2.0.2 sends version 4. It returns every record from its position on, also that of a
+/// control batch, and then continues after the batch's last offset.
+#[tokio::test(flavor = "multi_thread")]
+async fn a_marker_has_no_visible_record_in_fetch_version_4() {
+    const VERSION: i16 = 4;
+    const LAST_OFFSET_DELTA_RANGE: std::ops::Range<usize> = 23..27;
+    let fixture = start_single_shard().await;
+    for key in ["eu-1", "us-1", "us-1"] {
+        call_workload(&fixture, key, "payment").await;
+    }
+    let Peer(mut connection) =
+        Peer::connect_as(&fixture, "eu --role consumer --app echo --key-prefix eu-").await;
+    let request = build_fetch_request("echo.outputs", &[(0, 1)].into());
+    let mut batch = axum::body::Bytes::new();
+    let has_batch = async || {
+        let mut response = connection.exchange_request_in(VERSION, &request).await.unwrap();
+        batch = response.responses.remove(0).partitions.remove(0).records.unwrap();
+        !batch.is_empty()
+    };
+    wait_until("a fetch returns the marker", has_batch).await.unwrap();
+    let last_offset_delta = i32::from_be_bytes(batch[LAST_OFFSET_DELTA_RANGE].try_into().unwrap());
+    let records = RecordBatchDecoder::decode(&mut batch).unwrap().records;
+    assert!(
+        records.iter().map(|record| (record.offset, record.control)).eq([(0, true)]),
+        "{records:?}"
+    );
+    assert_eq!(last_offset_delta, 2);
 }
