@@ -1,0 +1,47 @@
+# An offset or a cursor was refused although none of its outputs had expired
+
+## Found by
+
+Models' independent tests of the Kafka connector and of the clients. The second case was in `kafka-consumers.md`.
+
+## Symptom
+
+1. A consumer's key prefix was idle for the audit horizon beside a busy one. After a restart it received
+   `OFFSET_OUT_OF_RANGE`, and the default reset skipped its 20 new outputs. A cursor received `before_horizon`.
+2. An application's offset was refused while the horizon stood at a segment's end between two time marks.
+
+## Cause
+
+1. The watermarks know the gaps of whole applications only.
+2. They keep only the gaps that contain a mark.
+
+## Fix
+
+Both need format version 4.
+
+1. Each workload stores its *runs* of output sequences, divided at idle periods above 1/16 of the horizon. Before it refuses a position
+   with a prefix, the shard looks for a selected workload whose runs reach from there to the horizon.
+2. A segment's outputs expire, and it is trimmed, only once a mark at or after its end has expired.
+
+| Rejected option | Why |
+|---|---|
+| Each workload's last sequence | Says nothing once the workload has a new output, which is the case that matters |
+| Its last sequence before each mark | Exact, but over 512 numbers in each active workload, which every checkpoint rewrites |
+| Gaps for each subscribed prefix | Prefixes are unbounded, each output needs a match, and nothing is known from before the first subscription |
+| Reading the expired outputs | They can be trimmed |
+
+## Cost
+
+A workload takes 40 bytes more, and 16 for each of up to 17 earlier runs. A position that is before the horizon for its
+application, and has a prefix, costs a scan of the shard's workloads on its lane. A trim can be later by one interval between marks.
+
+## What remains
+
+A position with a prefix is still refused early if one of its workloads has an output on each side of the horizon, less than 1/16
+of the horizon apart (as configured at the time). Its consumer is then behind by over 15/16 of the horizon. A position before an
+expired output of version 3 is judged by its application. `covers_no_short_idle_period` shows the first case.
+
+## Tests
+
+`an_idle_prefix_resumes_after_other_keys_have_expired` in `crates/cli/tests/cluster/interface/cursors.rs`,
+`crates/shard-state/src/tests/output_expiry.rs`, and the tests of `crates/shard-state/src/output_runs.rs`.
