@@ -9,8 +9,10 @@ use crate::{
     object::{ObjectRequests, skip_damage, take_frame},
 };
 
-/// A search continues across fewer than this many consecutive lost objects.
+/// A search tries this many consecutive objects, and then doubles its distance with each request.
 pub(crate) const LOOKAHEAD_COUNT: u64 = 4;
+/// After this many doublings, a search for a later object has passed the batches of one index.
+const LOOKAHEAD_DOUBLING_COUNT: u32 = 5;
 /// `recent_batch` can be deleted after its index was read. The search for a retained batch then makes
 /// this many requests.
 const MAX_PROBE_COUNT: u64 = 64;
@@ -132,17 +134,34 @@ impl Chain<'_> {
         Ok(index)
     }
 
-    /// Returns the header of the first intact batch among a few of `numbers`.
+    /// Returns `None` if the batch is missing or its header is damaged.
+    pub(crate) fn read_header(&self, number: u64) -> Result<Option<BatchHeader>, StorageError> {
+        let name = self.get_batch_name(number);
+        let result = self.archive.fetch_range(&name, 0..MAX_HEADER_BYTES);
+        skip_damage(result.and_then(|mut object| take_frame(&name, &mut object)))
+    }
+
+    /// Returns the header of the first intact batch of `numbers`, which are a range in either
+    /// direction. It can miss intact batches that lie between lost ones.
     pub(crate) fn find_header(
         &self,
-        numbers: impl Iterator<Item = u64>,
+        numbers: impl Iterator<Item = u64> + Clone,
     ) -> Result<Option<BatchHeader>, StorageError> {
-        let read_header = |number| {
-            let name = self.get_batch_name(number);
-            take_frame(&name, &mut self.archive.fetch_range(&name, 0..MAX_HEADER_BYTES)?)
-        };
-        let mut numbers = numbers.take(LOOKAHEAD_COUNT as usize);
-        numbers.find_map(|number| skip_damage(read_header(number)).transpose()).transpose()
+        let get_number = |index: u64| numbers.clone().nth(index as usize).expect("it is in range");
+        // The candidates are the indexes in `numbers` between the last lost batch and `found`.
+        let (mut candidates, mut found) = (0..numbers.size_hint().0 as u64, None);
+        while !candidates.is_empty() {
+            let index = match found {
+                Some(_) => candidates.start.midpoint(candidates.end),
+                None if candidates.start <= LOOKAHEAD_COUNT => candidates.start,
+                None => (2 * candidates.start).min(candidates.end - 1),
+            };
+            match self.read_header(get_number(index))? {
+                Some(header) => (candidates.end, found) = (index, Some(header)),
+                None => candidates.start = index + 1,
+            }
+        }
+        Ok(found)
     }
 
     pub(crate) fn find_end(&self, index: Option<Index>) -> Result<ChainEnd, StorageError> {
@@ -153,7 +172,21 @@ impl Chain<'_> {
             min_count = find_existing(numbers, has_batch)?.unwrap_or(recent_batch) + 1;
         }
         let batch_count = count_objects(min_count, has_batch)?;
-        Ok(ChainEnd { batch_count, header: self.find_header((0..batch_count).rev())? })
+        let first_batch = index.unwrap_or_default().get_first_batch();
+        Ok(ChainEnd { batch_count, header: self.find_header((first_batch..batch_count).rev())? })
+    }
+
+    /// Like [`Self::find_end`], for a leader that knows of `known_count` batches. If the archive has
+    /// lost the last of them, the index records its number, so that none is reused and every search
+    /// passes the gap.
+    pub(crate) fn find_end_from(&self, known_count: u64) -> Result<ChainEnd, StorageError> {
+        let index = self.read_index()?;
+        let end = self.find_end(index)?;
+        if end.batch_count >= known_count {
+            return Ok(end);
+        }
+        let index = Index { recent_batch: known_count - 1, ..index.unwrap_or_default() };
+        self.find_end(Some(self.write_index(&index)?))
     }
 
     /// Returns the latest periods that are restorable up to the batch `last`, oldest first.
@@ -200,9 +233,7 @@ impl Chain<'_> {
             match self.find_header(middle..candidates.end)? {
                 Some(header) if is_reached(&header) => (candidates.end, found) = (middle, header),
                 Some(header) => candidates.start = header.number + 1,
-                None if middle + LOOKAHEAD_COUNT > candidates.end => candidates.end = middle,
-                // These batches expired after the index was read, and so did the earlier ones.
-                None => candidates.start = middle + LOOKAHEAD_COUNT,
+                None => candidates.end = middle,
             }
         }
         Ok(found)
@@ -215,7 +246,11 @@ pub(crate) fn count_objects(
     has_object: impl Fn(u64) -> Result<bool, StorageError>,
 ) -> Result<u64, StorageError> {
     let mut count = min_count;
-    while let Some(mut last) = find_existing(count..count + LOOKAHEAD_COUNT, &has_object)? {
+    let long_distances = (0..=LOOKAHEAD_DOUBLING_COUNT).map(|shift| LOOKAHEAD_COUNT << shift);
+    let distances = (0..LOOKAHEAD_COUNT).chain(long_distances);
+    while let Some(mut last) =
+        find_existing(distances.clone().map(|distance| count + distance), &has_object)?
+    {
         let mut step = 1;
         while has_object(last + step)? {
             (last, step) = (last + step, 2 * step);
@@ -266,6 +301,15 @@ mod tests {
             chain.archive.remove_object(&name).unwrap();
             assert_eq!(chain.write_index(&Index::default()).unwrap(), expected);
             assert_eq!(chain.archive.fetch_value::<Index>(&name).unwrap(), expected);
+        }
+    }
+
+    #[test]
+    fn counts_objects_beyond_a_gap_that_is_shorter_than_their_number() {
+        for lost_count in 1..=128 {
+            let count = 2 * lost_count;
+            let has_object = |number| Ok((lost_count..count).contains(&number));
+            assert_eq!(count_objects(0, has_object).unwrap(), count);
         }
     }
 

@@ -14,6 +14,7 @@ use crate::{
     batch::CheckpointRef,
     chain::{Chain, ChainEnd, count_objects},
     object::{ObjectRequests, encode_frame, skip_damage},
+    restore::{PROBING_THREAD_COUNT, map_in_parallel},
 };
 
 /// The content of a checkpoint's object.
@@ -72,8 +73,8 @@ pub(crate) struct CheckpointUpload<'a> {
     pub checkpoint: &'a DurableCheckpoint,
     /// The latest checkpoint that a batch names.
     pub published: Option<CheckpointRef>,
-    /// Checkpoints with a lower number have expired.
-    pub first_retained_number: u64,
+    /// Whether this leader has seen to the files of `published`. A copy of an archive can lack some.
+    pub has_checked_files: bool,
     /// The inherited objects that have been copied since the previous checkpoint.
     pub copied_names: &'a BTreeSet<String>,
     /// The upload is cancelled when this has no strong reference.
@@ -108,7 +109,10 @@ impl CheckpointUpload<'_> {
         let published_count = self.published.map_or(0, |checkpoint| checkpoint.number + 1);
         let has_checkpoint = |number| chain.archive.has_object(&chain.get_checkpoint_name(number));
         let encoded = checkpoint.encode_manifest();
-        let mut min_number = published_count;
+        // No restore uses an expired number, and the batches that name the later ones can be lost.
+        let index = skip_damage(chain.read_index())?.flatten().unwrap_or_default();
+        let expired_count = index.oldest_checkpoint.map_or(0, |oldest| oldest.number + 1);
+        let mut min_number = published_count.max(expired_count);
         let (number, previous, stored) = loop {
             let number = count_objects(min_number, has_checkpoint)?;
             let previous = if number == 0 { Vec::new() } else { chain.list_objects(number - 1)? };
@@ -125,15 +129,36 @@ impl CheckpointUpload<'_> {
             checkpoint,
             &stored.objects,
             number,
-            self.first_retained_number,
+            index.get_first_checkpoint(),
         )?;
         let published = match self.published {
             Some(_) if number == published_count => &previous,
             Some(checkpoint) => &chain.list_objects(checkpoint.number)?,
             None => &Vec::new(),
         };
-        self.upload_files(&stored.objects, &list_names(published), &list_names(&previous))?;
+        let mut uploaded_names = list_names(published);
+        if !self.has_checked_files {
+            uploaded_names = self.list_existing_files(&stored.objects, &uploaded_names)?;
+        }
+        self.upload_files(&stored.objects, &uploaded_names, &list_names(&previous))?;
         Ok((number, stored.objects))
+    }
+
+    /// Returns those of `names` that hold a file among `objects` and exist in the archive.
+    fn list_existing_files<'a>(
+        &self,
+        objects: &'a [FileObject],
+        names: &BTreeSet<&str>,
+    ) -> Result<BTreeSet<&'a str>, StorageError> {
+        let archive = self.chain.archive;
+        let hashes: BTreeSet<_> = self.checkpoint.list_files().map(|file| file.hash).collect();
+        let files: Vec<_> = (objects.iter())
+            .filter(|object| hashes.contains(&object.hash) && names.contains(object.name.as_str()))
+            .collect();
+        let existing = map_in_parallel(archive, PROBING_THREAD_COUNT, &files, |&object| {
+            archive.has_object(&object.name).map(|exists| exists.then_some(object.name.as_str()))
+        })?;
+        Ok(existing.into_iter().flatten().collect())
     }
 
     /// The objects of `attempted_names` belong to an upload that can have been interrupted.

@@ -26,6 +26,10 @@ impl EntryBuffer {
         self.apply_times.push_back(now);
     }
 
+    pub fn get_size_bytes(&self) -> u64 {
+        self.size_bytes
+    }
+
     /// Returns when this replica applied the first buffered entry that is not before `time`.
     pub fn find_apply_time(&self, time: Timestamp) -> Option<MonotonicTime> {
         self.apply_times.get(self.entries.partition_point(|entry| entry.time < time)).copied()

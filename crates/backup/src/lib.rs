@@ -31,8 +31,10 @@ mod checkpoint;
 mod entry_buffer;
 mod expiry;
 mod maintainer;
+mod node;
 mod object;
 mod pins;
+mod probe;
 mod restore;
 mod setup;
 mod uploader;
@@ -41,6 +43,8 @@ mod verifier;
 pub use self::{
     batch::StampedEntry,
     catalog::{Registration, SelectedSource, select_source},
+    node::NodeBackup,
+    probe::ArchiveProbe,
     restore::{GroupRestore, RestoreError, RestorePlan, restore_groups},
     setup::{NodeArchives, open_sources},
     uploader::{BackupActions, BackupTick, GroupBackup},

@@ -127,7 +127,7 @@ mod tests {
             chain,
             checkpoint,
             published: None,
-            first_retained_number: 0,
+            has_checked_files: false,
             copied_names: &Default::default(),
             guard: &Arc::downgrade(&guard),
         };

@@ -8,12 +8,14 @@ use tailfold_storage::{Archive, Checkpoint, GroupStore, Storage, StorageError, W
 use crate::{
     StampedEntry,
     batch::{BatchHeader, CheckpointRef, decode_entries},
-    chain::{Chain, Index},
+    chain::{Chain, ChainEnd, Index},
     checkpoint::StoredCheckpoint,
-    object::WHOLE_OBJECT,
+    object::{WHOLE_OBJECT, skip_damage},
 };
 
 const PLANNING_THREAD_COUNT: usize = 32;
+/// For the existence of one group's objects, which a new leader checks.
+pub(crate) const PROBING_THREAD_COUNT: usize = 8;
 /// A plan checks that this many of a group's newest files exist. All would take too long.
 const MAX_PROBED_FILE_COUNT: usize = 64;
 
@@ -66,29 +68,43 @@ struct Coverage<'a> {
     chain: Chain<'a>,
     index: Index,
     last: BatchHeader,
+    /// Those after `last` are missing or damaged.
+    batch_count: u64,
     /// The latest one.
     period: Period,
+}
+
+impl Chain<'_> {
+    fn describe_lost_batch(&self, number: u64) -> StorageError {
+        StorageError::new_damaged(&self.get_batch_name(number), "it is missing or unreadable")
+    }
+
+    /// Returns whether a restore to the end of `last` would be refused, although its header names a
+    /// checkpoint of its run. Later batches of that run would then be of no use either.
+    pub(crate) fn is_run_broken(self, last: BatchHeader) -> Result<bool, StorageError> {
+        let Some(checkpoint) = last.get_base_checkpoint() else { return Ok(false) };
+        let restore =
+            GroupRestore { chain: self, checkpoint, last_batch: last.number, time: last.time };
+        Ok(checkpoint.number < self.read_index()?.unwrap_or_default().get_first_checkpoint()
+            || skip_damage(restore.probe_objects(PROBING_THREAD_COUNT))?.is_none())
+    }
 }
 
 impl<'a> Coverage<'a> {
     fn read_coverage(chain: Chain<'a>) -> Result<Self, RestoreError> {
         let index = chain.read_index()?;
-        let last = chain.find_end(index)?.header;
+        let ChainEnd { batch_count, header: last } = chain.find_end(index)?;
         let Some((last, mut period)) = last.zip(last.and_then(|batch| batch.restorable_period))
         else {
             // The index is written after the first batch that can be restored.
             return Err(match index.filter(|index| index.restorable_period.is_some()) {
-                Some(Index { recent_batch, .. }) => StorageError::new_damaged(
-                    &chain.get_batch_name(recent_batch),
-                    "it is missing or unreadable",
-                )
-                .into(),
+                Some(Index { recent_batch, .. }) => chain.describe_lost_batch(recent_batch).into(),
                 None => RestoreError::Incomplete { group: chain.group },
             });
         };
         let index = index.unwrap_or_default();
         period.start = period.start.max(index.get_start_time());
-        Ok(Self { chain, index, last, period })
+        Ok(Self { chain, index, last, batch_count, period })
     }
 
     fn read_all_coverages(
@@ -227,16 +243,26 @@ impl RestorePlan {
         if requested_time.is_some() && requested != time {
             return Err(RestoreError::NotCovered { requested, nearest: time });
         }
+        // The lost batches can hold what `backup wait` has confirmed.
+        let is_truncated = |coverage: &&Coverage<'_>| {
+            coverage.last.number + 1 < coverage.batch_count && coverage.period.end <= time
+        };
+        if requested_time.is_none()
+            && let Some(Coverage { chain, last, .. }) = coverages.iter().find(is_truncated)
+        {
+            let cause = chain.describe_lost_batch(last.number + 1);
+            return Err(RestoreError::Damaged { time: source_time, earlier_time: time, cause });
+        }
         let needs_ancestors =
             map_in_parallel(archive, PLANNING_THREAD_COUNT, &restores, |restore| {
-                restore.probe_objects().map_err(|cause| restore.explain_error(cause))
+                restore.probe_objects(1).map_err(|cause| restore.explain_error(cause))
             })?;
         Ok(Self { time, source_time, needs_ancestors: needs_ancestors.contains(&true) })
     }
 }
 
 /// Each thread stops at its first error.
-fn map_in_parallel<T: Sync, U: Send, E: Send>(
+pub(crate) fn map_in_parallel<T: Sync, U: Send, E: Send>(
     archive: &dyn Archive,
     thread_count: usize,
     items: &[T],
@@ -303,13 +329,13 @@ impl<'a> GroupRestore<'a> {
     }
 
     /// Returns whether the checkpoint has inherited objects.
-    fn probe_objects(&self) -> Result<bool, StorageError> {
+    fn probe_objects(&self, thread_count: usize) -> Result<bool, StorageError> {
         let objects = self.chain.read_checkpoint(self.checkpoint.number)?.objects;
         let files = objects.iter().rev().filter(|object| !object.is_inherited);
         let file_names = files.take(MAX_PROBED_FILE_COUNT).map(|object| object.name.clone());
-        for name in self.list_batch_names().chain(file_names) {
-            self.chain.archive.fetch_range(&name, 0..1)?;
-        }
+        let (archive, names): (_, Vec<_>) =
+            (self.chain.archive, self.list_batch_names().chain(file_names).collect());
+        map_in_parallel(archive, thread_count, &names, |name| archive.fetch_range(name, 0..1))?;
         Ok(objects.iter().any(|object| object.is_inherited))
     }
 

@@ -1,7 +1,7 @@
 //! A replica's part in the backup: every replica holds its latest entries, and the leader uploads.
 //!
 //! Nothing waits for the archive. If the entries outgrow their buffer, the oldest are dropped, and
-//! the backup continues from the next checkpoint.
+//! the backup continues from the next checkpoint. So it does if the archive has lost objects.
 
 use std::{
     sync::{Arc, mpsc::Receiver},
@@ -11,6 +11,7 @@ use std::{
 use tailfold_protocol::{
     GroupId, LogIndex, MonotonicTime, Now, Term, Timestamp,
     backup::{BackupRequest, BackupStatus, DamagedObject},
+    memory::MemoryCharge,
 };
 use tailfold_storage::{GroupStore, StorageError};
 use xxhash_rust::xxh3::xxh3_64;
@@ -21,16 +22,23 @@ use crate::{
     chain::ChainEnd,
     entry_buffer::EntryBuffer,
     maintainer::{JobContext, Maintenance},
+    node::NodeBackup,
     object::ObjectRequests,
 };
 
 const MAX_BATCH_BYTES: u64 = 16 << 20;
+/// A batch is due once its entries fill one of this many parts of the buffer. The others hold the
+/// entries that arrive during its upload.
+const BATCHES_PER_BUFFER: u64 = 4;
 /// A follower holds the entries of this many intervals, so that it can continue a leader's run.
 const RETAINED_INTERVAL_COUNT: u32 = 3;
 /// A follower also holds this much, which covers a long outage of the archive at a low rate.
 const MIN_RETAINED_BYTES: u64 = 1 << 20;
 /// Limits the rate of the batches that requests cause.
 const MIN_BATCH_INTERVAL: Duration = Duration::from_millis(150);
+
+/// An upload that takes longer counts as failing until it returns.
+const OVERDUE_UPLOAD_DURATION: Duration = Duration::from_secs(2);
 
 /// What a replica tells its backup at each tick.
 #[derive(Clone, Copy)]
@@ -47,8 +55,11 @@ pub struct BackupTick<'a> {
     pub shard_count: u32,
     pub registration: Option<&'a Arc<Registration>>,
     pub audit_horizon: Duration,
-    /// The replica's share of the node's memory for entries.
-    pub max_buffered_bytes: u64,
+    pub node: &'a Arc<NodeBackup>,
+    /// Whether another voter has seen the archive's marker, so that a store without one is not new.
+    pub has_peer_seen_marker: bool,
+    /// Whether the replica follows a leader whose node cannot use the archive.
+    pub is_leader_failing: bool,
 }
 
 /// What a leader must propose for its backup. A request is repeated until it has had its effect.
@@ -64,6 +75,7 @@ pub struct BackupActions {
 #[derive(Default)]
 pub struct GroupBackup {
     buffer: EntryBuffer,
+    buffer_charge: Option<MemoryCharge>,
     cluster_time: Timestamp,
     /// How far `cluster_time` is ahead of the group's clocks.
     time_lead: Duration,
@@ -72,7 +84,13 @@ pub struct GroupBackup {
     uploader: Option<Uploader>,
 }
 
-type JobResult = Result<(ChainEnd, Option<u64>), StorageError>;
+struct JobOutput {
+    end: ChainEnd,
+    /// `Some` if the job has read it.
+    inherited_bytes: Option<u64>,
+    /// Whether the archive lacks objects that a restore to its latest time would need.
+    has_lost_objects: bool,
+}
 
 /// Extends the chain during one leadership.
 struct Uploader {
@@ -85,8 +103,9 @@ struct Uploader {
     last_batch: Option<BatchHeader>,
     /// Of the latest checkpoint when the chain's end was read.
     inherited_bytes: u64,
-    /// Returns `end`, and `inherited_bytes` if it has read them.
-    job: Option<Receiver<JobResult>>,
+    /// Whether the run of `last_batch` has lost objects, so that the next batch starts another.
+    is_run_broken: bool,
+    job: Option<Receiver<Result<JobOutput, StorageError>>>,
     error: Option<String>,
     /// The start of the last job, and the time at which the next one is due.
     started_at: MonotonicTime,
@@ -114,18 +133,34 @@ impl GroupBackup {
         if self.uploader.as_ref().map(|uploader| uploader.term) != term {
             self.uploader = term.map(|term| Uploader::new(term, tick.now.monotonic));
         }
-        let actions =
-            self.uploader.as_mut().map(|uploader| uploader.tick(tick, store, &self.buffer));
         let config = store.get_storage().get_config();
-        let max_bytes = config.backup_buffer_bytes.min(tick.max_buffered_bytes);
-        let retention = RETAINED_INTERVAL_COUNT * config.backup_interval;
-        let retention_start = self.buffer.get_time().saturating_sub(retention);
-        self.buffer.drop_entries(|entry, size_bytes| match &self.uploader {
-            _ if size_bytes > max_bytes => true,
-            Some(uploader) => uploader.last_batch.is_some_and(|batch| entry.time < batch.time),
-            None => size_bytes > MIN_RETAINED_BYTES && entry.time < retention_start,
-        });
-        actions.unwrap_or_default()
+        let charge = self.buffer_charge.get_or_insert_with(|| tick.node.memory.charge(0));
+        let limit_bytes = tick.node.memory.get_limit_bytes() as u64;
+        let share_bytes = config.backup_buffer_bytes.min(limit_bytes / u64::from(tick.shard_count));
+        let (mut actions, mut max_bytes) = (BackupActions::default(), share_bytes);
+        if let Some(uploader) = &mut self.uploader {
+            uploader.collect_job(tick, store, &self.buffer);
+            let uploaded_time = uploader.last_batch.map(|batch| batch.time);
+            self.buffer.drop_entries(|entry, _| Some(entry.time) < uploaded_time);
+            actions = uploader.tick(tick, store, &self.buffer, share_bytes / BATCHES_PER_BUFFER);
+            // A leader also uses what the other groups leave, as for a burst or a large module.
+            let others_bytes = (tick.node.memory.get_used_bytes() - charge.get_size_bytes()) as u64;
+            max_bytes = limit_bytes
+                .saturating_sub(others_bytes)
+                .clamp(share_bytes, config.backup_buffer_bytes);
+        } else if tick.is_leader_failing {
+            // This replica may take over, and then uploads what the leader could not.
+            tick.node.lock_state().leader_failed_at = Some(tick.now.monotonic);
+        } else {
+            let retention = RETAINED_INTERVAL_COUNT * config.backup_interval;
+            let retention_start = self.buffer.get_time().saturating_sub(retention);
+            self.buffer.drop_entries(|entry, size_bytes| {
+                size_bytes > MIN_RETAINED_BYTES && entry.time < retention_start
+            });
+        }
+        self.buffer.drop_entries(|_, size_bytes| size_bytes > max_bytes);
+        charge.resize(self.buffer.get_size_bytes() as usize);
+        actions
     }
 
     /// Returns `None` unless the replica leads.
@@ -194,6 +229,7 @@ impl Uploader {
             end: None,
             last_batch: None,
             inherited_bytes: 0,
+            is_run_broken: false,
             job: None,
             error: None,
             started_at: now,
@@ -204,17 +240,28 @@ impl Uploader {
         }
     }
 
+    /// `buffer` starts with the last uploaded entry, or later. From `full_batch_bytes` on, it does not
+    /// wait for the interval.
     fn tick(
         &mut self,
         tick: &BackupTick<'_>,
         store: &GroupStore,
         buffer: &EntryBuffer,
+        full_batch_bytes: u64,
     ) -> BackupActions {
         let now = tick.now.monotonic;
-        self.collect_job(now, store, buffer);
+        if self.is_stalled(now) {
+            tick.node.lock_state().stalled_at = Some(now);
+        }
         let mut actions = BackupActions::default();
-        if let Some(batch) = self.end.and_then(|end| end.header) {
+        if let Some(batch) = self.end.and_then(|end| end.header).filter(|_| !self.is_run_broken) {
             actions.seal_index = self.maintenance.tick(tick, store, batch, buffer);
+            if self.job.is_none()
+                && buffer.get_size_bytes() >= full_batch_bytes
+                && batch.time < buffer.get_time()
+            {
+                (self.due_at, self.due_group_time) = (now, Some(batch.time));
+            }
             if batch.time < self.requested_time || self.maintenance.has_unpublished_checkpoint() {
                 self.due_at = self.due_at.min(self.started_at + MIN_BATCH_INTERVAL);
             }
@@ -224,30 +271,47 @@ impl Uploader {
         }
         match self.end {
             None => {
-                let find_end = |context: &JobContext| {
-                    context.get_storage().verify_archive()?;
-                    let chain = context.get_chain();
-                    let end = chain.find_end(chain.read_index()?)?;
-                    let is_restored = context.get_storage().get_sources().is_some();
-                    Ok((end, if is_restored { chain.measure_inherited_bytes(end)? } else { None }))
+                let (known, node) = (self.last_batch, tick.node.clone());
+                let may_create_marker = !tick.has_peer_seen_marker;
+                let find_end = move |context: &JobContext| {
+                    let storage = context.get_storage();
+                    if may_create_marker {
+                        storage.initialize_archive()
+                    } else {
+                        storage.verify_archive()
+                    }?;
+                    node.verify_shared_archive(storage)?;
+                    read_end(context, known)
                 };
-                self.job = Some(JobContext::spawn_job(store, find_end));
+                (self.job, self.started_at) = (Some(JobContext::spawn_job(store, find_end)), now);
             }
             Some(_)
                 if buffer.get_time() <= *self.due_group_time.get_or_insert(buffer.get_time()) =>
             {
                 actions.should_advance_time = true;
             }
-            Some(end) => self.start_batch(now, store, buffer, end),
+            Some(end) => self.start_batch(tick, store, buffer, end),
         }
         actions
     }
 
-    fn collect_job(&mut self, now: MonotonicTime, store: &GroupStore, buffer: &EntryBuffer) {
+    fn is_stalled(&self, now: MonotonicTime) -> bool {
+        self.error.is_some()
+            || (self.job.is_some() && now >= self.started_at + OVERDUE_UPLOAD_DURATION)
+    }
+
+    fn collect_job(&mut self, tick: &BackupTick<'_>, store: &GroupStore, buffer: &EntryBuffer) {
+        let now = tick.now.monotonic;
         let Some(result) = self.job.as_ref().and_then(|job| job.try_recv().ok()) else { return };
-        (self.job, self.end) = (None, result.as_ref().ok().map(|(end, _)| *end));
+        (self.job, self.end) = (None, result.as_ref().ok().map(|output| output.end));
         match result {
-            Ok((end, inherited_bytes)) => {
+            Ok(JobOutput { end, inherited_bytes, has_lost_objects }) => {
+                if has_lost_objects {
+                    tracing::error!(group = %store.get_group(), "the archive has lost objects; the backup continues from a new checkpoint");
+                    (self.maintenance, self.due_at) = (Maintenance::new(now), now);
+                }
+                self.is_run_broken =
+                    has_lost_objects || (self.is_run_broken && end.header == self.last_batch);
                 self.inherited_bytes = inherited_bytes.unwrap_or(self.inherited_bytes);
                 // A read does not show that writes succeed again.
                 self.error.take_if(|_| end.header != self.last_batch);
@@ -258,6 +322,10 @@ impl Uploader {
                     self.reached_at = buffer.find_apply_time(period.end).unwrap_or(now);
                 }
                 self.last_batch = end.header;
+                if store.get_group() == GroupId::METADATA {
+                    tick.node.lock_state().health.metadata_batch =
+                        end.header.map(BatchHeader::get_id);
+                }
             }
             Err(error) => {
                 if self.error.replace(error.to_string()).is_none() {
@@ -270,11 +338,12 @@ impl Uploader {
 
     fn start_batch(
         &mut self,
-        now: MonotonicTime,
+        tick: &BackupTick<'_>,
         store: &GroupStore,
         buffer: &EntryBuffer,
         ChainEnd { batch_count: number, header: previous }: ChainEnd,
     ) {
+        let (now, node) = (tick.now.monotonic, tick.node.clone());
         let latest = buffer.get_last_entry().expect("a leader has recorded an entry");
         // The intervals vary, so that a node's groups do not compress their batches together.
         let percent =
@@ -285,8 +354,9 @@ impl Uploader {
         if previous.is_some_and(|batch| batch.time >= latest.time) {
             return;
         }
-        let continuation = (previous.filter(|batch| batch.number + 1 == number))
-            .and_then(|batch| buffer.copy_entries_after(&batch, MAX_BATCH_BYTES));
+        let continuation = (previous
+            .filter(|batch| batch.number + 1 == number && !self.is_run_broken))
+        .and_then(|batch| buffer.copy_entries_after(&batch, MAX_BATCH_BYTES));
         let continues_run = continuation.is_some();
         let entries = continuation.unwrap_or_else(|| vec![latest.clone()]);
         let last = entries.last().expect("the latest entry is after the previous batch");
@@ -301,6 +371,9 @@ impl Uploader {
         let checkpoint = self.maintenance.get_uploaded_checkpoint();
         let header = BatchHeader::new(number, previous, continues_run, last, checkpoint);
         self.maintenance.record_entries(entries.iter().map(StampedEntry::get_size_bytes).sum());
+        // Otherwise the node's probe suffices.
+        let verifies_sharing = previous.is_none_or(|batch| batch.time < self.requested_time)
+            || node.lock_state().health.failure_duration.is_some();
         self.job = Some(JobContext::spawn_job(store, move |context| {
             let (chain, object) = (context.get_chain(), encode_batch(&header, &entries));
             drop(entries);
@@ -309,11 +382,43 @@ impl Uploader {
             if chain.group == GroupId::METADATA || storage.has_mounted_archive() {
                 storage.verify_archive()?;
             }
-            let end = match chain.archive.insert_object(&chain.get_batch_name(number), object)? {
-                true => ChainEnd { batch_count: number + 1, header: Some(header) },
-                false => chain.find_end(chain.read_index()?)?,
+            if verifies_sharing {
+                node.verify_shared_archive(storage)?;
+            }
+            // The archive can be replaced by an older copy at any time. The check before the upload
+            // is free in a directory, and keeps this header from claiming the lost period.
+            let has_previous = || match previous.filter(|_| continues_run) {
+                Some(batch) => chain.archive.has_object(&chain.get_batch_name(batch.number)),
+                None => Ok(true),
             };
-            Ok((end, None))
+            if (storage.has_mounted_archive() && !has_previous()?)
+                || !chain.archive.insert_object(&chain.get_batch_name(number), object)?
+            {
+                storage.verify_archive()?;
+                return read_end(context, previous);
+            }
+            let has_lost_objects = !has_previous()?;
+            let end = match has_lost_objects {
+                true => storage.verify_archive().and_then(|()| chain.find_end_from(number + 1))?,
+                false => ChainEnd { batch_count: number + 1, header: Some(header) },
+            };
+            Ok(JobOutput { end, inherited_bytes: None, has_lost_objects })
         }));
     }
+}
+
+/// Finds the end of the chain, for a leader that has last seen the batch `known`. Blocks.
+fn read_end(context: &JobContext, known: Option<BatchHeader>) -> Result<JobOutput, StorageError> {
+    let chain = context.get_chain();
+    let end = chain.find_end_from(known.map_or(0, |batch| batch.number + 1))?;
+    let has_lost_objects = match end.header {
+        last if last == known => false,
+        Some(last) if known.is_none_or(|batch| batch.number < last.number) => {
+            chain.is_run_broken(last)?
+        }
+        _ => true,
+    };
+    let is_restored = context.get_storage().get_sources().is_some();
+    let inherited_bytes = if is_restored { chain.measure_inherited_bytes(end)? } else { None };
+    Ok(JobOutput { end, inherited_bytes, has_lost_objects })
 }

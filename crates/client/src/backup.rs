@@ -1,14 +1,14 @@
 //! The status and the verification of the cluster's backup.
 
 use std::{
-    collections::BTreeMap,
+    collections::{BTreeMap, BTreeSet},
     time::{Duration, Instant},
 };
 
 use futures_timer::Delay;
 use futures_util::future::try_join_all;
 use tailfold_protocol::{
-    Error, GroupId, Timestamp,
+    Error, GroupId, NodeId, Timestamp,
     backup::{BackupRequest, BackupStatus, Period, Verification},
     message::{Request, Response},
 };
@@ -40,11 +40,26 @@ impl ClusterBackup {
     pub fn get_age(&self) -> Duration {
         // After an outage, the common period can end long before the latest one of every group.
         let time = self.get_latest_time();
-        let lag =
-            time.duration_since(self.get_restorable_period().map_or(time, |period| period.end));
+        let end = self.get_restorable_period().map(|period| period.end);
+        let lag = time.duration_since(end.or_else(|| self.find_earliest_start()).unwrap_or(time));
         let ages =
             self.groups.values().map(|status| status.age.max(status.estimate_elapsed_time(lag)));
         ages.max().unwrap_or_default()
+    }
+
+    /// Returns the start of the oldest period of any group. Without a common period, a restore can
+    /// lose everything since. `None` while a group has no period, whose own age then counts.
+    fn find_earliest_start(&self) -> Option<Timestamp> {
+        let get_start = |status: &BackupStatus| {
+            Some(status.earlier_periods.first().copied().or(status.restorable_period)?.start)
+        };
+        self.groups.values().map(get_start).min()?
+    }
+
+    /// Returns the log nodes that have been unable to use the archive for some seconds.
+    pub fn list_failing_nodes(&self) -> Vec<NodeId> {
+        let nodes = self.groups.values().flat_map(|status| status.failing_nodes.iter().copied());
+        BTreeSet::from_iter(nodes).into_iter().collect()
     }
 
     pub fn find_error(&self) -> Option<&str> {
@@ -149,5 +164,32 @@ impl Client {
             groups.insert(group, status.map_or_else(describe_absence, |status| *status));
         }
         Ok(has_archive.then_some(ClusterBackup { groups }))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_age_without_a_common_period_counts_from_the_oldest_period() {
+        let get_time = |seconds: i64| Timestamp(seconds * 1_000_000);
+        let build_status = |starts: [i64; 2]| {
+            let [earlier, latest] =
+                starts.map(|start| Period { start: get_time(start), end: get_time(start + 1) });
+            BackupStatus {
+                group_time: get_time(100),
+                restorable_period: Some(latest),
+                earlier_periods: vec![earlier],
+                ..BackupStatus::default()
+            }
+        };
+        let groups = [(GroupId(0), build_status([20, 96])), (GroupId(1), build_status([30, 98]))];
+        let mut backup = ClusterBackup { groups: groups.into() };
+        assert_eq!(backup.get_age(), Duration::from_secs(80));
+
+        // A new leader has not read its backup yet.
+        backup.groups.insert(GroupId(2), BackupStatus::default());
+        assert_eq!(backup.get_age(), Duration::ZERO);
     }
 }

@@ -322,6 +322,8 @@ fn build_cluster_map(
         } else {
             RestorePhase::Paused
         };
+        // Every node is new, and the pause keeps the history only from version 4 on.
+        map.active_version = tailfold_protocol::version::FormatVersion::LATEST;
         map.start_restore_pause(config.time, phase);
         map.origin_cluster_id.get_or_insert_with(|| config.sources[0].cluster_id.clone());
     }

@@ -52,6 +52,11 @@ impl GroupView<'_> {
             .is_some_and(|health| !health.is_stopping && !health.is_disk_full)
     }
 
+    /// Returns whether the probes of the archive fail on `node`.
+    pub(crate) fn lacks_archive(&self, node: NodeId) -> bool {
+        self.peers.get_health(node).is_some_and(|health| health.archive.failure_duration.is_some())
+    }
+
     /// Returns the recent worst time in which this node and a majority sync a vote, or `None` if too
     /// few voters respond.
     pub(crate) fn estimate_vote_latency(&self, raft: &RaftNode) -> Option<Duration> {

@@ -107,6 +107,16 @@ impl LeadershipPolicy {
             "no agent or no metadata replica responds"
         } else if health.is_disk_full {
             "the disk is full"
+        } else if health.archive.has_stalled_upload
+            && view.lacks_archive(view.node)
+            && let Some(successor) = successors.iter().find(|replica| {
+                let health = view.peers.get_health(replica.get_node());
+                health.is_some_and(|health| {
+                    health.archive.can_take_over && !health.is_cut_off_from_agents
+                })
+            })
+        {
+            return Some((*successor, "only other nodes can use the archive"));
         } else if !view.placement.contains(&view.node) {
             // An unfit leader that has just handed over must not get the group back before any work is done.
             let is_eligible = |replica: &ReplicaId| {
@@ -121,7 +131,8 @@ impl LeadershipPolicy {
             let preferred = *view.placement.first()?;
             let successor =
                 successors.into_iter().find(|replica| replica.get_node() == preferred)?;
-            let is_eligible = self.get_backoff(preferred).has_ended(view.now);
+            let is_eligible = self.get_backoff(preferred).has_ended(view.now)
+                && (!view.lacks_archive(preferred) || view.lacks_archive(view.node));
             return is_eligible.then_some((successor, "the placement prefers another node"));
         };
         Some((*successors.first()?, reason))
@@ -143,7 +154,8 @@ impl LeadershipPolicy {
         successors.sort_by_key(|replica| {
             let (node, backoff) = (replica.get_node(), self.get_backoff(replica.get_node()));
             let wait = (!backoff.has_ended(view.now)).then_some(backoff.failed_at);
-            (wait, view.placement.first() != Some(&node), !view.placement.contains(&node))
+            let is_preferred = view.placement.first() == Some(&node);
+            (wait, view.lacks_archive(node), !is_preferred, !view.placement.contains(&node))
         });
         successors
     }

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Timestamp, archive::ArchiveConfig};
+use crate::{NodeId, Timestamp, archive::ArchiveConfig};
 
 /// The backup from which a cluster was created: the table `[restore]` of its log nodes.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -73,6 +73,31 @@ pub struct BackupStatus {
     /// How far the log's time is ahead of the group's clocks, as after the clocks were set back.
     #[serde(default, with = "crate::version::since_v3")]
     pub time_lead: Duration,
+    /// The group's nodes that have been unable to use the archive for some seconds.
+    #[serde(default, with = "crate::version::since_v4")]
+    pub failing_nodes: Vec<NodeId>,
+}
+
+/// A log node's access to the archive. A node without an archive has the default.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ArchiveHealth {
+    /// Whether the node has ever read the archive's marker at its URL. No peer then creates one.
+    pub has_seen_marker: bool,
+    /// For how long its probes have failed.
+    pub failure_duration: Option<Duration>,
+    /// Whether the upload of a group that it leads has failed or is overdue.
+    pub has_stalled_upload: bool,
+    /// Whether its writes have succeeded for some seconds, in which a leader's have failed.
+    pub can_take_over: bool,
+    /// The latest batch of the metadata group that it knows its archive to hold.
+    pub metadata_batch: Option<BatchId>,
+}
+
+/// Distinguishes the batches that two copies of an archive have under one number.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct BatchId {
+    pub time: Timestamp,
+    pub number: u64,
 }
 
 impl BackupStatus {

@@ -116,6 +116,8 @@ pub struct NodeHealth {
     /// Whether a replica of the lane has a damaged file.
     #[serde(default, with = "crate::version::since_v3")]
     pub has_damage: bool,
+    #[serde(default, with = "crate::version::since_v4")]
+    pub archive: crate::backup::ArchiveHealth,
 }
 
 /// A set of log nodes, in which indexes that are equal modulo 64 are indistinguishable.

@@ -35,7 +35,7 @@ impl Describer<'_, '_> {
     /// Returns the start of the horizon now. The committed one lags while the shard is idle.
     pub fn get_horizon_start(&self) -> Timestamp {
         let now = self.context.consensus.get_majority_time(self.context.now).unwrap_or_default();
-        now.saturating_sub(self.state.retention.audit_horizon).max(self.state.horizon_start)
+        self.state.compute_horizon_start(now)
     }
 
     pub fn describe_workload(&self, index: WorkloadIndex) -> Option<WorkloadInfo> {

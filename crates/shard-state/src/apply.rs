@@ -262,8 +262,7 @@ impl ShardState {
     }
 
     fn apply_retention(&mut self, store: &mut GroupStore) {
-        let horizon_start = self.time.saturating_sub(self.retention.audit_horizon);
-        self.horizon_start = self.horizon_start.max(horizon_start);
+        self.horizon_start = self.compute_horizon_start(self.time);
         self.key_expiry = self.compute_key_expiry(self.time);
         store.set_times(self.time, self.horizon_start, self.key_expiry);
         store.set_trim_limit(self.find_trim_limit(self.horizon_start));

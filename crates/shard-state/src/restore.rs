@@ -5,24 +5,31 @@
 //! While `restore_pause` is set:
 //!
 //! - No idempotency key expires, and no timer that became due after the restored time fires.
+//! - From format version 4, no history expires.
 //! - Each saved input has a mark with the restored time, so that it precedes those timers.
 //! - Before the drain, no step commits and no timer fires.
+
+use std::time::Duration;
 
 use tailfold_protocol::{
     AppId, Timestamp,
     cluster::ClusterMap,
     restore_pause::{RestorePause, RestorePhase},
+    version::FormatVersion,
 };
 
 use crate::{apply::ApplyObserver, state::ShardState};
 
 impl ShardState {
-    /// Removes what names the nodes of the source cluster, and starts the pause if the new
-    /// cluster's `map` has one. Returns the override count of the group's first membership, which
-    /// makes the first leader propose `Command::BeginEpoch` at a time that the clocks of a majority
-    /// have reached.
+    /// Removes what names the nodes of the source cluster, takes the retention of the new cluster's
+    /// `map`, and starts the pause if that has one. Returns the override count of the group's first
+    /// membership, which makes the first leader propose `Command::BeginEpoch` at a time that the
+    /// clocks of a majority have reached.
     pub fn adopt_cluster(&mut self, map: &ClusterMap) -> u32 {
         self.placement = Default::default();
+        if map.active_version >= FormatVersion::V4 {
+            (self.retention_map_version, self.retention) = (map.version, map.retention);
+        }
         if let Some(pause) = map.restore_pause {
             self.activate_version(map.active_version);
             // A source that was itself paused has held the timers after its own restored time.
@@ -30,6 +37,19 @@ impl ShardState {
             self.restore_pause = Some(RestorePause { restored_time, phase: RestorePhase::Paused });
         }
         self.history.get_override_count() + 1
+    }
+
+    /// Returns the age up to which history is kept at `time`. It grows during the pause.
+    pub(crate) fn compute_audit_horizon(&self, time: Timestamp) -> Duration {
+        match self.restore_pause.is_some() && self.active_version >= FormatVersion::V4 {
+            true => self.retention.audit_horizon.max(time.duration_since(self.horizon_start)),
+            false => self.retention.audit_horizon,
+        }
+    }
+
+    /// Returns the value of `horizon_start` in an entry at `time`.
+    pub fn compute_horizon_start(&self, time: Timestamp) -> Timestamp {
+        time.saturating_sub(self.compute_audit_horizon(time)).max(self.horizon_start)
     }
 
     #[inline]

@@ -5,6 +5,8 @@
 //! production code of `init` and of a node's start. Meanwhile nodes crash, the source fails, and the
 //! operator can abandon the cluster and restore again, or delete the source when the manual permits it.
 
+#[cfg(test)]
+mod archive_tests;
 mod points;
 mod status;
 

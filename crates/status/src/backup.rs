@@ -31,6 +31,8 @@ pub struct BackupReport {
     pub earlier_periods: Vec<PeriodReport>,
     /// The error of an upload, a deletion or a scrub that has not succeeded since.
     pub error: Option<String>,
+    /// The log nodes that cannot use the archive. They lead only groups that no other node can back up.
+    pub failing_nodes: Vec<String>,
     /// After a restore, the size of the objects that only the source's archive holds.
     pub inherited_bytes: u64,
     pub damaged_objects: Vec<DamagedObjectReport>,
@@ -73,6 +75,7 @@ impl From<ClusterBackup> for BackupReport {
             latest_time: period.map(|period| period.end.to_string()),
             earlier_periods: periods.into_iter().map(describe_period).collect(),
             error: backup.find_error().map(str::to_owned),
+            failing_nodes: backup.list_failing_nodes().iter().map(ToString::to_string).collect(),
             inherited_bytes: backup.groups.values().map(|status| status.inherited_bytes).sum(),
             damaged_objects: (backup.groups.into_values())
                 .flat_map(|status| status.damaged_objects)
@@ -99,6 +102,10 @@ impl BackupReport {
             _ if age >= MAX_BACKUP_AGE => problems.push(Problem::new(
                 format!("{state}."),
                 "Wait while the log nodes upload their files. If it persists, check their bandwidth to the archive.",
+            )),
+            _ if !self.failing_nodes.is_empty() => problems.push(Problem::new(
+                format!("The archive is unavailable to {}.", format_list(&self.failing_nodes)),
+                "Make the same archive available to every log node. The node's log has the cause.",
             )),
             _ => {}
         }

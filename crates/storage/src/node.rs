@@ -80,7 +80,12 @@ impl Storage {
         if let Some(seconds) = archive.restore_window_seconds {
             config.restore_window = std::time::Duration::from_secs(seconds);
         }
-        let identity = ArchiveIdentity::new(&archive.url, cluster_id, data_directory.into());
+        let identity = ArchiveIdentity::new(
+            &archive.url,
+            cluster_id,
+            &*self.file_system,
+            data_directory.into(),
+        );
         self.archive_identity = Some(Arc::new(identity));
         Ok(self.with_archive(opener.open_archive(archive, cluster_id)?))
     }

@@ -177,7 +177,7 @@ impl Worker {
             chain,
             checkpoint,
             published: arguments.batch.checkpoint,
-            first_retained_number: self.report.index.unwrap_or_default().get_first_checkpoint(),
+            has_checked_files: self.report.inherited_bytes.is_some(),
             copied_names: &self.copied_names,
             guard: &self.guard,
         };

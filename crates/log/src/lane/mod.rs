@@ -148,6 +148,7 @@ impl Lane {
             network_delay: lane.peers.monitor.get_network_delay(),
             slow_peers: lane.peers.monitor.get_slow_peers(),
             time_floor: lane.info.get_time_floor(),
+            archive: lane.info.node.backup.get_health(&lane.info.node.storage),
         };
         lane.peers.set_own_health(lane.info.now.monotonic, health);
     }

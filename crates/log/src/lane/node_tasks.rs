@@ -26,11 +26,13 @@ pub struct NodeTasks {
     job: Option<PendingJob<Result<Option<u64>, NodeError>>>,
     stored_map_version: u64,
     has_removed_marker: bool,
+    archive_probe: tailfold_backup::ArchiveProbe,
 }
 
 impl Lane {
     pub(super) fn tick_node_tasks(&mut self, network: &mut dyn Network) -> Result<(), NodeError> {
         self.maintain_data_directory()?;
+        self.probe_archive();
         let lane = &mut self.state;
         let metadata_nodes = lane.info.get_placement(GroupId::METADATA).to_vec();
         metadata_nodes.iter().for_each(|node| lane.peers.require_link(*node));
@@ -86,6 +88,18 @@ impl Lane {
             );
         }
         Ok(())
+    }
+
+    fn probe_archive(&mut self) {
+        let (info, peers) = (&self.state.info, &self.state.peers);
+        if info.node.storage.has_archive() {
+            let nodes =
+                info.map.list_nodes(Role::Log).filter(|(node, _)| *node != info.get_node_id());
+            let batches =
+                nodes.filter_map(|(node, _)| peers.get_health(node)?.archive.metadata_batch);
+            let node = (&info.node.backup, &info.node.storage);
+            self.tasks.archive_probe.tick(info.now.monotonic, node, &*info.executor, batches.max());
+        }
     }
 
     fn maintain_data_directory(&mut self) -> Result<(), NodeError> {

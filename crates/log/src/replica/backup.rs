@@ -1,9 +1,12 @@
 //! Connects a replica to its [`tailfold_backup::GroupBackup`].
 
+use std::time::Duration;
+
 use tailfold_backup::{BackupTick, GroupBackup, StampedEntry};
 use tailfold_consensus::RaftNode;
+use tailfold_health::PeerView;
 use tailfold_protocol::{
-    Error, GroupId, LogIndex, MonotonicTime,
+    Error, GroupId, LogIndex, MonotonicTime, NodeId,
     backup::{BackupRequest, BackupStatus},
     replication::LogEntry,
 };
@@ -12,18 +15,18 @@ use tailfold_service::Service;
 use super::clock::{compute_certain_time, list_node_times};
 use crate::lane_io::{LaneInfo, Peers};
 
-/// The entries of all shards that wait for the archive, relative to the node's memory budget. They
-/// are not charged to it, because an outage of the archive must not delay appends.
-const BUFFER_MEMORY_PERCENT: usize = 25;
+/// A node that cannot use the archive for this long is reported.
+const MIN_REPORTED_FAILURE_DURATION: Duration = Duration::from_secs(10);
 
 pub struct ReplicaBackup {
     group: GroupId,
     backup: GroupBackup,
+    failing_nodes: Vec<NodeId>,
 }
 
 impl ReplicaBackup {
     pub fn new(group: GroupId) -> Self {
-        Self { group, backup: GroupBackup::default() }
+        Self { group, backup: GroupBackup::default(), failing_nodes: Vec::new() }
     }
 
     pub fn record_entry(
@@ -52,21 +55,30 @@ impl ReplicaBackup {
         if !lane.node.storage.has_archive() {
             return None;
         }
-        let shard_count = lane.map.shards.len();
-        let share_bytes =
-            lane.node.isolation.memory.get_limit_bytes() / 100 * BUFFER_MEMORY_PERCENT;
         let node_times =
             list_node_times(raft.get_membership(), lane.get_placement(self.group), peers, lane.now);
+        let get_health =
+            |node| peers.get_health(node).map(|health| health.archive).unwrap_or_default();
+        let voters = raft.list_voter_nodes();
+        let has_peer_seen_marker = voters.iter().any(|node| get_health(*node).has_seen_marker);
+        self.failing_nodes = voters;
+        self.failing_nodes.retain(|node| {
+            get_health(*node).failure_duration >= Some(MIN_REPORTED_FAILURE_DURATION)
+        });
         let tick = BackupTick {
+            has_peer_seen_marker,
+            is_leader_failing: raft
+                .get_leader()
+                .is_some_and(|node| get_health(node).failure_duration.is_some()),
             now: lane.now,
             leading_term: raft.get_leading_term(),
             cluster_time: lane.get_time_floor(),
             clock_time: compute_certain_time(node_times).unwrap_or(lane.now.wall),
             override_count: raft.get_membership().version.override_count,
-            shard_count: shard_count as u32,
+            shard_count: lane.map.shards.len() as u32,
             registration: lane.node.registration.as_ref(),
             audit_horizon: lane.map.retention.audit_horizon,
-            max_buffered_bytes: (share_bytes / shard_count) as u64,
+            node: &lane.node.backup,
         };
         service.get_store().set_uploader(raft.is_leader());
         let actions = self.backup.tick(&tick, service.get_store());
@@ -97,7 +109,10 @@ impl ReplicaBackup {
             None if lane.node.storage.has_archive() => {
                 Err(Error::Unavailable("the new leader has not started its backup".into()))
             }
-            status => Ok(status),
+            status => Ok(status.map(|status| BackupStatus {
+                failing_nodes: self.failing_nodes.clone(),
+                ..status
+            })),
         }
     }
 }

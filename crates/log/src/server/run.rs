@@ -6,11 +6,7 @@ use std::{sync::Arc, time::Duration};
 
 use tailfold_backup::{NodeArchives, Registration};
 use tailfold_flow_control::Isolation;
-use tailfold_protocol::{
-    Role,
-    machine::{JobClass, StateMachine},
-    memory::MemoryBudget,
-};
+use tailfold_protocol::{Role, machine::StateMachine, memory::MemoryBudget};
 use tailfold_storage::{
     ObjectStores, Storage, StoreConfig,
     fs::{OsFileSystem, open_data_file_system},
@@ -112,17 +108,10 @@ pub fn run_node(config: NodeConfig) -> Result<(), NodeError> {
         isolation: Arc::new(Isolation::new(config.get_tuning("isolation")?, memory)),
         seed: rand::random(),
     };
-    let (storage, executor) = (resources.storage.clone(), resources.executors[0].clone());
     let threads: Vec<_> =
         open_node(log_config, resources)?.into_iter().map(std::thread::spawn).collect();
     let results = threads.into_iter().map(|thread| thread.join().expect("recovery does not panic"));
     let lanes = results.collect::<Result<Vec<_>, _>>()?;
-    let verify_archive = move || {
-        if let Err(error) = storage.verify_archive() {
-            tracing::warn!(%error, "segments stay on this node until the archive is available");
-        }
-    };
-    executor.spawn(JobClass::Archive, Box::new(verify_archive));
     tracing::info!(node = %config.id, address = config.listen_address, "log node started");
     run_lanes(event_loops, lanes, &handles)
 }

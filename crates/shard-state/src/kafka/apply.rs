@@ -23,7 +23,7 @@ impl ShardState {
         StreamRules {
             time: self.time,
             version: self.active_version,
-            audit_horizon: self.retention.audit_horizon,
+            audit_horizon: self.compute_audit_horizon(self.time),
             max_stream_count: self
                 .workload_limit
                 .as_ref()

@@ -100,7 +100,7 @@ fn a_restore_pause_holds_steps_and_keys_until_it_ends_and_ends_no_other_pause() 
     cluster.shard.append_record("merchant", b"first", b"input");
     cluster.deploy_module(2);
     cluster.shard.append_inputs(1);
-    let mut map = cluster::ClusterMap::new(1, 1, Default::default());
+    let mut map = cluster::ClusterMap::new(1, 1, cluster.shard.state.retention);
     map.start_restore_pause(cluster.shard.state.time, restore_pause::RestorePhase::Paused);
     // A checkpoint of version 2, as in a backup of release 0.2, cannot hold the pause.
     cluster.shard.state.active_version = FormatVersion::V2;
@@ -127,6 +127,37 @@ fn a_restore_pause_holds_steps_and_keys_until_it_ends_and_ends_no_other_pause() 
     cluster.shard.apply_command(Command::EndRestorePause { map_version: 3 });
     let reuse = cluster.shard.append_record("merchant", b"first", b"input");
     assert_eq!(reuse, AppendOutcome::Saved { offset: InputOffset(2) });
+}
+
+#[test]
+fn a_restore_expires_no_history_in_its_pause_and_then_applies_its_own_horizon() {
+    for (audit_horizon, expected_advance) in [(1000 * HOUR, Default::default()), (HOUR, 10 * HOUR)]
+    {
+        let mut cluster = TestCluster::new();
+        let shard = &mut cluster.shard;
+        shard.set_horizon(1, HOUR);
+        shard.clock = shard.clock.saturating_add(1000 * 24 * HOUR);
+        shard.apply_command(Command::AdvanceTime);
+        let (restored_time, horizon_start) = (shard.state.time, shard.state.horizon_start);
+        let retention = cluster::Retention { audit_horizon, ..shard.state.retention };
+        let mut map = cluster::ClusterMap::new(1, 1, retention);
+        map.version = 2;
+        // The backup is of release 0.3.
+        shard.state.active_version = FormatVersion::V3;
+        map.start_restore_pause(restored_time, restore_pause::RestorePhase::Paused);
+        shard.state.adopt_cluster(&map);
+        shard.restart_from_checkpoint();
+        assert_eq!(shard.state.retention, retention);
+
+        shard.clock = restored_time.saturating_add(10 * HOUR);
+        assert_eq!(shard.state.compute_horizon_start(shard.clock), horizon_start);
+        shard.apply_command(Command::StartRestoreDrain { map_version: 3 });
+        shard.apply_command(Command::EndRestorePause { map_version: 4 });
+        assert_eq!(shard.state.horizon_start, horizon_start);
+        shard.apply_command(Command::AdvanceTime);
+        let advance = shard.state.horizon_start.duration_since(horizon_start);
+        assert!(advance.abs_diff(expected_advance) < HOUR / 60, "advance={advance:?}");
+    }
 }
 
 #[test]

@@ -2,7 +2,7 @@
 //! after their effect.
 
 use std::{
-    collections::BTreeMap,
+    collections::{BTreeMap, BTreeSet},
     io,
     ops::Range,
     sync::{Arc, Mutex, MutexGuard},
@@ -11,7 +11,7 @@ use std::{
 use bytes::Bytes;
 use rand::{RngExt, SeedableRng, rngs::Xoshiro256PlusPlus};
 use tailfold_backup::{NodeArchives, Registration};
-use tailfold_protocol::archive::ArchiveConfig;
+use tailfold_protocol::{NodeId, archive::ArchiveConfig};
 use tailfold_storage::{
     Archive, ArchiveOpener, MemoryArchive, ObjectUpdate, Storage, StorageError,
     fs::MemoryFileSystem,
@@ -33,6 +33,11 @@ pub fn get_archive_config() -> ArchiveConfig {
 pub struct BucketFaults {
     /// Fails every request except those for the source of a restore.
     pub is_down: bool,
+    /// Like `is_down`, for the reads or the changes of single nodes.
+    pub unreadable_nodes: BTreeSet<NodeId>,
+    pub unwritable_nodes: BTreeSet<NodeId>,
+    /// What a node finds at the bucket's URL from its next start on, as at a wrong mount point.
+    pub substitutes: BTreeMap<NodeId, Bucket>,
     /// Fails each upload of an object that another cluster has, as if the copy took very long.
     pub blocks_copies: bool,
     /// The numbers of the reads of a source that fail, counted from the next one.
@@ -56,12 +61,15 @@ pub struct Bucket {
     state: Arc<BucketState>,
     /// The number of clusters that used the bucket before.
     pub cluster_index: u32,
+    /// The sender of the requests, unless that is an operator.
+    node: Option<NodeId>,
 }
 
 impl Bucket {
     pub fn new(objects: Objects, cluster_index: u32) -> Self {
         let store = MemoryArchive { objects: objects.into(), ..MemoryArchive::default() };
-        Self { state: Arc::new(BucketState { store, ..BucketState::default() }), cluster_index }
+        let state = Arc::new(BucketState { store, ..BucketState::default() });
+        Self { state, cluster_index, node: None }
     }
 
     pub fn get_cluster_id(&self) -> String {
@@ -125,9 +133,12 @@ impl ArchiveOpener for Bucket {
 impl ProcessConfig {
     pub fn create_storage(
         &self,
+        node: NodeId,
         disk: &MemoryFileSystem,
     ) -> Result<(Storage, Option<Arc<Registration>>), StorageError> {
         let bucket = self.archive.clone().unwrap_or_default();
+        let substitute = bucket.lock_faults().substitutes.get(&node).cloned();
+        let bucket = Bucket { node: Some(node), ..substitute.unwrap_or(bucket) };
         let config = self.archive.is_some().then(get_archive_config);
         let archives = NodeArchives {
             cluster_id: &bucket.get_cluster_id(),
@@ -157,6 +168,10 @@ impl PrefixArchive {
         change: impl FnOnce(&MemoryArchive, &str) -> io::Result<()>,
     ) -> io::Result<()> {
         assert!(!self.is_source, "a change of the source's object {name}");
+        let node = self.bucket.node;
+        fail_if(
+            node.is_some_and(|node| self.bucket.lock_faults().unwritable_nodes.contains(&node)),
+        )?;
         let inject_failure = || {
             let BucketFaults { is_down, failed_changes, .. } = &mut *self.bucket.lock_faults();
             let draw = |(random, probability): &mut (Xoshiro256PlusPlus, f64)| {
@@ -169,6 +184,12 @@ impl PrefixArchive {
         change(&self.bucket.state.store, &name)?;
         self.bucket.record_change(name);
         inject_failure()
+    }
+
+    fn is_unreadable(&self) -> bool {
+        let faults = self.bucket.lock_faults();
+        faults.is_down
+            || self.bucket.node.is_some_and(|node| faults.unreadable_nodes.contains(&node))
     }
 
     /// Returns whether an earlier cluster has a file or a segment with this name.
@@ -199,12 +220,13 @@ impl Archive for PrefixArchive {
     }
 
     fn read_range(&self, name: &str, range: Range<u64>) -> io::Result<Bytes> {
-        let BucketFaults { is_down, failing_source_reads: reads, fails_source_shards, .. } =
+        let is_unreadable = self.is_unreadable();
+        let BucketFaults { failing_source_reads: reads, fails_source_shards, .. } =
             &mut *self.bucket.lock_faults();
         let is_failing = if self.is_source {
             reads.contains(&0) || (*fails_source_shards && name.contains("shard-"))
         } else {
-            *is_down
+            is_unreadable
         };
         if self.is_source {
             *reads = reads.start.saturating_sub(1)..reads.end.saturating_sub(1);
@@ -214,7 +236,7 @@ impl Archive for PrefixArchive {
     }
 
     fn read_entity_tag(&self, name: &str) -> io::Result<String> {
-        fail_if(self.bucket.lock_faults().is_down)?;
+        fail_if(self.is_unreadable())?;
         self.bucket.state.store.read_entity_tag(&format!("{}/{name}", self.prefix))
     }
 

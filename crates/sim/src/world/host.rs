@@ -139,7 +139,7 @@ impl Host {
                     dispatch: config.dispatch,
                     replication: config.replication.clone(),
                 };
-                let (storage, registration) = config.create_storage(&self.disk)?;
+                let (storage, registration) = config.create_storage(node, &self.disk)?;
                 let resources = Resources {
                     host: self.reboot.clone(),
                     file_system: Arc::new(self.disk.clone()),

@@ -92,12 +92,15 @@ impl Arguments {
             after_seconds: Some(120),
             ..ArchiveConfig::default()
         };
-        Ok(Storage::new(config, file_system).open_archive(
+        let storage = Storage::new(config, file_system).open_archive(
             &ObjectStores,
             &archive,
             "measurement",
             &self.directory,
-        )?)
+        )?;
+        std::fs::create_dir_all(&self.directory)?;
+        storage.initialize_archive()?;
+        Ok(storage)
     }
 }
 

@@ -2,10 +2,14 @@
 //!
 //! An unmounted directory and a recreated bucket are empty and accept objects. Two facts tell them
 //! from the archive: it holds a marker object, and it holds the segments that were archived before.
-//! The marker is written only into a store that holds those segments, or if the node knows of no
-//! archived segment and has never seen the marker at this URL.
+//! The marker is written only into a store that holds those segments, or by
+//! [`Storage::initialize_archive`].
 
-use std::{io, path::PathBuf};
+use std::{
+    io,
+    path::PathBuf,
+    sync::atomic::{AtomicBool, Ordering},
+};
 
 use bytes::Bytes;
 use parking_lot::Mutex;
@@ -19,7 +23,7 @@ use crate::{
 };
 
 pub(super) const MARKER_NAME: &str = "identity";
-/// An empty object that proves read access before the marker exists.
+/// An empty object that proves write access, and read access before the marker exists.
 pub(super) const PROBE_NAME: &str = "access-probe";
 const MAX_MARKER_BYTES: u64 = 4096;
 /// Several objects are probed, so that the loss of one does not stop a shard's archival.
@@ -30,14 +34,27 @@ pub(crate) struct ArchiveIdentity {
     marker: Bytes,
     /// Holds an empty file for each URL at which this node has seen the marker.
     data_directory: PathBuf,
+    /// The file for this URL.
+    record_name: String,
+    has_seen_marker: AtomicBool,
     /// Objects that this node's stores referenced when they were opened.
     recovered_objects: Mutex<Vec<String>>,
 }
 
 impl ArchiveIdentity {
-    pub fn new(url: &str, cluster_id: &str, data_directory: PathBuf) -> Self {
+    pub fn new(
+        url: &str,
+        cluster_id: &str,
+        file_system: &dyn FileSystem,
+        data_directory: PathBuf,
+    ) -> Self {
         let marker = format!("Tailfold archive of cluster {cluster_id}\n").into();
-        Self { url: url.to_owned(), marker, data_directory, recovered_objects: Mutex::default() }
+        let record_name = format!("archive-{:016x}", xxh3_64(url.as_bytes()));
+        // Each verification lists the directory again, and reports an error.
+        let names = file_system.list_directory(&data_directory).unwrap_or_default();
+        let has_seen_marker = names.contains(&record_name).into();
+        let (url, recovered_objects) = (url.to_owned(), Mutex::default());
+        Self { url, marker, data_directory, record_name, has_seen_marker, recovered_objects }
     }
 
     pub fn record_opened_store(&self, manifest: &Manifest) {
@@ -49,7 +66,11 @@ impl ArchiveIdentity {
         archive: &dyn Archive,
         file_system: &dyn FileSystem,
         expected_objects: &[String],
+        may_be_new: bool,
     ) -> io::Result<()> {
+        // The record precedes the read, because another job can create the marker meanwhile.
+        let has_seen_marker =
+            file_system.list_directory(&self.data_directory)?.contains(&self.record_name);
         let read_marker = || archive.read_range(MARKER_NAME, 0..MAX_MARKER_BYTES);
         let marker = match read_marker() {
             Err(error) if error.kind() == io::ErrorKind::PermissionDenied => {
@@ -59,9 +80,6 @@ impl ArchiveIdentity {
             result => result,
         };
         self.require_any_object(archive, expected_objects)?;
-        let record_name = format!("archive-{:016x}", xxh3_64(self.url.as_bytes()));
-        let has_seen_marker =
-            file_system.list_directory(&self.data_directory)?.contains(&record_name);
         match marker {
             Ok(marker) if marker == self.marker => {}
             Ok(_) => {
@@ -69,7 +87,7 @@ impl ArchiveIdentity {
             }
             Err(error) if error.kind() == io::ErrorKind::NotFound => {
                 if expected_objects.is_empty() {
-                    if has_seen_marker {
+                    if has_seen_marker || !may_be_new {
                         return Err(self.describe_mismatch("its identity object is missing"));
                     }
                     let recovered_objects = self.recovered_objects.lock().clone();
@@ -79,8 +97,9 @@ impl ArchiveIdentity {
             }
             Err(error) => return Err(error),
         }
+        self.has_seen_marker.store(true, Ordering::Relaxed);
         if !has_seen_marker {
-            let path = self.data_directory.join(record_name);
+            let path = self.data_directory.join(&self.record_name);
             file_system.create_file(&path, WriteMode::Buffered)?.sync()?;
             file_system.sync_directory(&self.data_directory)?;
         }
@@ -120,19 +139,47 @@ impl Storage {
         self.archive_identity.as_ref().is_some_and(|identity| identity.url.starts_with("file:"))
     }
 
-    /// Fails unless the archive, if there is one, is this cluster's. Marks a new one as such. Call
-    /// it after the stores are opened. Blocks.
+    /// Returns whether this node has ever read the archive's marker at its URL.
+    pub fn has_seen_marker(&self) -> bool {
+        let identity = self.archive_identity.as_ref();
+        identity.is_some_and(|identity| identity.has_seen_marker.load(Ordering::Relaxed))
+    }
+
+    /// Like [`Self::verify_archive`], and marks an empty store as the archive if this node knows of
+    /// no archived segment and has never seen the marker. No peer may have seen it either. Blocks.
+    pub fn initialize_archive(&self) -> Result<(), StorageError> {
+        self.verify_identity(&[], true)
+    }
+
+    /// Replaces an empty object in the archive. Blocks.
+    pub fn write_probe(&self) -> Result<(), StorageError> {
+        let put_probe =
+            |archive: &dyn Archive| archive.put_object(PROBE_NAME, &mut std::iter::empty());
+        (self.get_archive().map_or(Ok(()), put_probe))
+            .map_err(|error| StorageError::new_unavailable(PROBE_NAME, error))
+    }
+
+    /// Fails unless the archive, if there is one, is this cluster's. Call it after the stores are
+    /// opened. Blocks.
     pub fn verify_archive(&self) -> Result<(), StorageError> {
         self.verify_archive_of(&Manifest::default())
     }
 
     /// Like [`Self::verify_archive`], and also requires the segments that `manifest` has archived.
     pub(crate) fn verify_archive_of(&self, manifest: &Manifest) -> Result<(), StorageError> {
+        self.verify_identity(&list_latest_objects(manifest), false)
+    }
+
+    fn verify_identity(
+        &self,
+        expected_objects: &[String],
+        may_be_new: bool,
+    ) -> Result<(), StorageError> {
         let (Some(archive), Some(identity)) = (&self.archive, &self.archive_identity) else {
             return Ok(());
         };
         identity
-            .verify_archive(&**archive, &*self.file_system, &list_latest_objects(manifest))
+            .verify_archive(&**archive, &*self.file_system, expected_objects, may_be_new)
             .map_err(|error| StorageError::new_unavailable(MARKER_NAME, error))
     }
 }

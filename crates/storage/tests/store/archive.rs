@@ -283,9 +283,12 @@ fn exercise_object_store(config: ArchiveConfig) {
         Replica::with_storage(move |disk| {
             let StoreConfig { removal_step_bytes, .. } = StoreConfig::default();
             let store_config = StoreConfig { removal_step_bytes, ..create_config() };
-            Storage::new(store_config, disk)
+            disk.create_directory("/".as_ref()).unwrap();
+            let storage = Storage::new(store_config, disk)
                 .open_archive(&ObjectStores, &config, &cluster_id, "/".as_ref())
-                .unwrap()
+                .unwrap();
+            storage.initialize_archive().unwrap();
+            storage
         })
     };
     let (mut model, mut replica) = create_history(SHORT_HORIZON, 1000, create_replica("small"));
@@ -344,9 +347,12 @@ fn exercise_emptied_store(config: ArchiveConfig) {
     let selects_empty_prefix = is_emptied.clone();
     let replica = Replica::with_storage(move |disk| {
         let prefix = format!("emptied-{}-{}", selects_empty_prefix.get(), std::process::id());
-        Storage::new(create_config(), disk)
+        disk.create_directory("/".as_ref()).unwrap();
+        let storage = Storage::new(create_config(), disk)
             .open_archive(&ObjectStores, &config, &prefix, "/".as_ref())
-            .unwrap()
+            .unwrap();
+        assert_eq!(storage.initialize_archive().is_err(), selects_empty_prefix.get());
+        storage
     });
     let (mut model, mut replica) = create_history(LONG_HORIZON, 500, replica);
     let stub_count = replica.list_files("stub").len();
@@ -383,7 +389,8 @@ fn writes_nothing_to_an_empty_mount_point_and_adopts_an_archive_without_a_marker
     let mut replica = Replica::with_storage(create_storage.clone());
     let mut model = Model::new(1, 8, LONG_HORIZON);
     fs::create_dir(&mount_point).unwrap();
-    create_storage(replica.disk.clone()).verify_archive().unwrap();
+    create_storage(replica.disk.clone()).verify_archive().unwrap_err();
+    create_storage(replica.disk.clone()).initialize_archive().unwrap();
 
     // The first round precedes the first object. The last one starts from the files of 0.1.0.
     let mut stub_count = 0;

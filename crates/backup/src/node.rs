@@ -1,0 +1,82 @@
+//! What the backups of one node's groups share: their memory, and the node's access to the archive.
+
+use std::sync::{Mutex, MutexGuard};
+
+use tailfold_protocol::{
+    GroupId, MonotonicTime,
+    backup::{ArchiveHealth, BatchId},
+    memory::MemoryBudget,
+};
+use tailfold_storage::{Storage, StorageError};
+
+use crate::{batch::BatchHeader, chain::Chain};
+
+/// The entries of all groups that wait for the archive, relative to the node's memory budget. They
+/// are not charged to it, because an outage of the archive must not delay appends.
+const BUFFER_MEMORY_PERCENT: usize = 25;
+
+pub struct NodeBackup {
+    pub(crate) memory: MemoryBudget,
+    state: Mutex<ArchiveState>,
+}
+
+#[derive(Default)]
+pub(crate) struct ArchiveState {
+    pub health: ArchiveHealth,
+    /// The latest `metadata_batch` of any peer.
+    pub peer_batch: Option<BatchId>,
+    /// When an upload of this node was last found failed or overdue.
+    pub stalled_at: Option<MonotonicTime>,
+    /// When a replica last followed a leader that cannot use the archive.
+    pub leader_failed_at: Option<MonotonicTime>,
+}
+
+impl BatchHeader {
+    pub(crate) fn get_id(self) -> BatchId {
+        BatchId { time: self.time, number: self.number }
+    }
+}
+
+impl NodeBackup {
+    pub fn new(node_memory: &MemoryBudget) -> Self {
+        let limit_bytes = node_memory.get_limit_bytes() / 100 * BUFFER_MEMORY_PERCENT;
+        Self { memory: MemoryBudget::new(limit_bytes), state: Mutex::default() }
+    }
+
+    pub(crate) fn lock_state(&self) -> MutexGuard<'_, ArchiveState> {
+        self.state.lock().expect("no holder panics")
+    }
+
+    /// Returns what the node tells its peers.
+    pub fn get_health(&self, storage: &Storage) -> ArchiveHealth {
+        ArchiveHealth { has_seen_marker: storage.has_seen_marker(), ..self.lock_state().health }
+    }
+
+    /// Fails if a peer's archive has a later backup of the metadata group than this node's. The
+    /// nodes then use different copies of the archive, and a restore reads only one. Blocks.
+    pub(crate) fn verify_shared_archive(&self, storage: &Storage) -> Result<(), StorageError> {
+        let archive = storage.get_archive().expect("a backup has an archive");
+        let chain = Chain { archive, group: GroupId::METADATA };
+        let (own_batch, peer_batch) = {
+            let state = self.lock_state();
+            (state.health.metadata_batch, state.peer_batch)
+        };
+        let found = match own_batch.max(peer_batch) {
+            Some(id) if chain.read_header(id.number)?.map(BatchHeader::get_id) == Some(id) => {
+                Some(id)
+            }
+            _ => chain.find_end(chain.read_index()?)?.header.map(BatchHeader::get_id),
+        };
+        // An upload of the metadata group can have set a later one meanwhile.
+        let batch = &mut self.lock_state().health.metadata_batch;
+        *batch = if *batch == own_batch { found } else { found.max(*batch) };
+        match peer_batch.filter(|id| found < Some(*id)) {
+            None => Ok(()),
+            Some(id) => Err(StorageError::new_unavailable(
+                &chain.get_batch_name(id.number),
+                "another log node reads this object and this node does not; give all log nodes \
+                 the same archive",
+            )),
+        }
+    }
+}

@@ -1,0 +1,265 @@
+//! Loads and faults of the archive, after which a restore must have what the leaders report.
+
+use std::time::Duration;
+
+use tailfold_protocol::{GroupId, NodeId, Role, Timestamp, backup::BackupRequest};
+use tailfold_storage::StoreConfig;
+
+use super::{points::prepare_restore, status::POLL_INTERVAL};
+use crate::{
+    Variant,
+    profile::Profile,
+    simulation::{MAX_STALL, Simulation},
+    world::{Bucket, Objects, Scheduler},
+};
+
+const SHARD: GroupId = GroupId(0);
+
+/// Starts three log nodes with continuous traffic, and an archive that does not fail.
+fn start_simulation(configure: impl FnOnce(&mut StoreConfig)) -> Simulation {
+    let mut scheduler = Scheduler::new(0);
+    let profile = Profile {
+        variant: Variant::Restore,
+        log_node_count: 3,
+        replica_count: 3,
+        shard_count: 3,
+        workload_count: 6,
+        short_audit_horizon: None,
+        client_timeout: Duration::from_secs(30),
+        max_operation_gap: Duration::from_millis(100),
+        ..Profile::generate(&mut scheduler)
+    };
+    let mut simulation = Simulation::start(profile, scheduler).unwrap();
+    simulation.get_bucket().lock_faults().failed_changes = None;
+    let config = &mut simulation.world.config;
+    config.replication.max_log_tail_bytes = Some(1 << 20);
+    config.store.backup_buffer_bytes = 1 << 20;
+    config.store.restore_window = Duration::from_secs(1_000);
+    configure(&mut config.store);
+    simulation.restart_log_nodes(|_| ());
+    simulation.traffic.next_operation_at = Some(simulation.world.scheduler.now);
+    simulation.run_for(Duration::from_secs(5)).unwrap();
+    simulation
+}
+
+impl Simulation {
+    fn restart_log_nodes(&mut self, while_stopped: impl FnOnce(&Bucket)) {
+        let nodes = self.world.list_nodes(Role::Log);
+        nodes.iter().for_each(|node| self.world.kill_process(*node));
+        while_stopped(self.get_bucket());
+        nodes.into_iter().for_each(|node| self.start_node(node).unwrap());
+    }
+
+    fn find_leading_node(&self, group: GroupId) -> NodeId {
+        self.world.monitor.find_leader(group).unwrap().get_node()
+    }
+
+    /// Like `tailfold backup wait`. Returns the latest time that the leaders report.
+    fn wait_for_backup(&mut self) -> Timestamp {
+        let (time, deadline) = (self.get_true_time(), self.world.scheduler.now + MAX_STALL);
+        loop {
+            let backup = self.request_backup(BackupRequest::Upload { time }).unwrap();
+            if let Some(period) = backup.get_restorable_period().filter(|period| period.end >= time)
+            {
+                return period.end;
+            }
+            assert!(self.world.scheduler.now < deadline, "{time} is not reached: {backup:?}");
+            self.run_for(POLL_INTERVAL).unwrap();
+        }
+    }
+
+    /// Requires that `bucket`, as it is when `backup wait` returns, restores the reported time.
+    fn check_reported_time_in(&mut self, bucket: &Bucket) {
+        let time = self.wait_for_backup();
+        let bucket = Bucket::new(bucket.copy_objects(), 0);
+        let restore = prepare_restore(&bucket, None).unwrap();
+        assert!(restore.config.time >= time, "{} precedes {time}", restore.config.time);
+        self.require_progress().unwrap();
+        self.check_restore(&bucket, restore).unwrap();
+    }
+
+    fn check_reported_time(&mut self) {
+        self.check_reported_time_in(&self.get_bucket().clone());
+    }
+}
+
+fn replace_objects(bucket: &Bucket, objects: Objects) {
+    bucket.copy_objects().into_keys().for_each(|name| bucket.apply_change((name, None)));
+    objects.into_iter().for_each(|(name, content)| bucket.apply_change((name, Some(content))));
+}
+
+/// Returns the names of the batches of [`SHARD`], newest first.
+fn list_batch_names(bucket: &Bucket) -> Vec<String> {
+    let names = bucket.copy_objects().into_keys().rev();
+    names.filter(|name| name.contains("shard-0/batches/")).collect()
+}
+
+/// Returns a cluster whose first checkpoints have expired.
+fn start_old_simulation() -> Simulation {
+    let mut simulation = start_simulation(|config| config.restore_window = Duration::from_secs(4));
+    simulation.run_for(Duration::from_secs(20)).unwrap();
+    simulation
+}
+
+#[test]
+fn a_shard_that_fills_its_buffer_in_each_interval_stays_restorable() {
+    let mut simulation = start_simulation(|config| {
+        (config.backup_interval, config.backup_buffer_bytes) = (Duration::from_secs(20), 8 << 10);
+    });
+    let start = simulation.wait_for_backup();
+    simulation.run_for(Duration::from_secs(30)).unwrap();
+    simulation.wait_for_backup();
+    let backup = simulation.request_backup(BackupRequest::GetStatus).unwrap();
+    assert!(backup.get_restorable_period().unwrap().start <= start, "{start}: {backup:?}");
+    simulation.check_reported_time();
+}
+
+#[test]
+fn the_backup_continues_in_a_copy_whose_index_is_newer_than_its_batches() {
+    let mut simulation = start_old_simulation();
+    let listed = simulation.get_bucket().copy_objects();
+    simulation.run_for(Duration::from_secs(4)).unwrap();
+    let mut copy = simulation.get_bucket().copy_objects();
+    copy.retain(|name, _| listed.contains_key(name) || name.ends_with(".segment"));
+    simulation.restart_log_nodes(|bucket| replace_objects(bucket, copy));
+    simulation.check_reported_time();
+}
+
+#[test]
+fn the_backup_continues_in_a_copy_that_lacks_the_files_of_its_checkpoints() {
+    let mut simulation = start_simulation(|_| ());
+    simulation.wait_for_backup();
+    let mut copy = simulation.get_bucket().copy_objects();
+    copy.retain(|name, _| !name.contains("/files/"));
+    simulation.restart_log_nodes(|bucket| replace_objects(bucket, copy));
+    simulation.check_reported_time();
+}
+
+#[test]
+fn the_backup_continues_after_its_last_batches_are_damaged() {
+    for damaged_count in [4, usize::MAX] {
+        let mut simulation = start_old_simulation();
+        simulation.restart_log_nodes(|bucket| {
+            let names = list_batch_names(bucket).into_iter().take(damaged_count);
+            names.for_each(|name| bucket.apply_change((name, Some(Default::default()))));
+        });
+        simulation.check_reported_time();
+    }
+}
+
+#[test]
+fn the_backup_continues_after_the_archive_is_swapped_for_an_older_copy() {
+    let mut simulation = start_simulation(|config| config.backup_checkpoint_bytes = 1 << 20);
+    let mut copy = simulation.get_bucket().copy_objects();
+    simulation.run_for(Duration::from_secs(14)).unwrap();
+    // Without its latest archived segments, it would not count as this cluster's archive.
+    let objects = simulation.get_bucket().copy_objects().into_iter();
+    copy.extend(objects.filter(|(name, _)| name.ends_with(".segment")));
+    replace_objects(simulation.get_bucket(), copy);
+    simulation.check_reported_time();
+}
+
+#[test]
+fn a_restore_reaches_the_times_before_lost_batches_and_omits_none_silently() {
+    let mut simulation = start_simulation(|_| ());
+    let time = simulation.wait_for_backup();
+    let intact_count = list_batch_names(simulation.get_bucket()).len();
+    simulation.run_for(Duration::from_secs(10)).unwrap();
+    simulation.wait_for_backup();
+    let bucket = Bucket::new(simulation.get_bucket().copy_objects(), 0);
+    let names = list_batch_names(&bucket);
+    for name in &names[..names.len() - intact_count] {
+        bucket.apply_change((name.clone(), Some(Default::default())));
+        let error = prepare_restore(&bucket, None).unwrap_err().to_string();
+        assert!(error.contains(name.split_once('/').unwrap().1), "{error}");
+        assert!(error.contains("--restore-time"), "{error}");
+    }
+    simulation.check_restore(&bucket, prepare_restore(&bucket, Some(time)).unwrap()).unwrap();
+}
+
+#[test]
+fn a_node_with_an_empty_disk_writes_nothing_to_an_empty_archive() {
+    let mut simulation = start_simulation(|_| ());
+    let (node, empty) = (simulation.find_leading_node(SHARD), Bucket::default());
+    simulation.world.kill_process(node);
+    simulation.world.get_host(node).disk = Default::default();
+    simulation.get_bucket().lock_faults().substitutes.insert(node, empty.clone());
+    simulation.start_node(node).unwrap();
+    simulation.run_for(Duration::from_secs(40)).unwrap();
+    assert_eq!(empty.copy_objects().into_keys().next(), None);
+    simulation.check_reported_time();
+}
+
+#[test]
+fn a_node_whose_archive_is_a_copy_does_not_split_the_backup() {
+    for group in [GroupId(1), GroupId::METADATA] {
+        let mut simulation =
+            start_simulation(|config| config.archive_after = Duration::from_hours(1));
+        let (bucket, node) = (simulation.get_bucket().clone(), simulation.find_leading_node(group));
+        let copy = Bucket::new(bucket.copy_objects(), 0);
+        simulation.wait_for_backup();
+        simulation.world.kill_process(node);
+        bucket.lock_faults().substitutes.insert(node, copy);
+        simulation.start_node(node).unwrap();
+        simulation.run_for(Duration::from_secs(40)).unwrap();
+        simulation.check_reported_time();
+        let backup = simulation.request_backup(BackupRequest::GetStatus).unwrap();
+        assert_eq!(backup.list_failing_nodes(), [node]);
+    }
+}
+
+#[test]
+fn the_backup_moves_to_a_copy_with_a_rolling_restart() {
+    let mut simulation = start_simulation(|config| config.archive_after = Duration::from_hours(1));
+    let bucket = simulation.get_bucket().clone();
+    let copy = Bucket::new(bucket.copy_objects(), 0);
+    let nodes = simulation.world.list_nodes(Role::Log);
+    for &node in &nodes {
+        simulation.check_reported_time();
+        simulation.world.kill_process(node);
+        bucket.lock_faults().substitutes.insert(node, copy.clone());
+        simulation.start_node(node).unwrap();
+        simulation.run_for(MAX_STALL).unwrap();
+    }
+    simulation.check_reported_time_in(&copy);
+}
+
+#[test]
+fn a_node_that_cannot_use_the_archive_leads_no_group_until_it_can() {
+    for (group, is_readable) in [(SHARD, false), (SHARD, true), (GroupId::METADATA, false)] {
+        let mut simulation = start_simulation(|_| ());
+        let (node, start) = (simulation.find_leading_node(group), simulation.wait_for_backup());
+        let mut faults = simulation.get_bucket().lock_faults();
+        faults.unwritable_nodes.insert(node);
+        faults.unreadable_nodes.extend((!is_readable).then_some(node));
+        drop(faults);
+        simulation.run_for(MAX_STALL).unwrap();
+        let has_returned = |simulation: &Simulation| simulation.find_leading_node(group) == node;
+        assert!(!simulation.run_until(2 * MAX_STALL, has_returned).unwrap());
+        let backup = simulation.request_backup(BackupRequest::GetStatus).unwrap();
+        assert_eq!(backup.list_failing_nodes(), [node]);
+        assert!(backup.get_age() < Duration::from_secs(2), "{backup:?}");
+        assert!(backup.get_restorable_period().unwrap().start <= start, "{start}: {backup:?}");
+        simulation.check_reported_time();
+
+        *simulation.get_bucket().lock_faults() = Default::default();
+        simulation.run_for(MAX_STALL).unwrap();
+        assert!(has_returned(&simulation));
+    }
+}
+
+#[test]
+fn an_outage_of_the_archive_for_all_nodes_causes_no_election() {
+    let mut simulation = start_simulation(|_| ());
+    simulation.run_for(MAX_STALL).unwrap();
+    let list_leaders = |simulation: &Simulation| {
+        let groups = simulation.list_groups().into_iter();
+        groups.map(|group| simulation.world.monitor.find_leader(group)).collect::<Vec<_>>()
+    };
+    let leaders = list_leaders(&simulation);
+    for is_down in [true, false, true, false] {
+        simulation.set_archive_outage(is_down);
+        let has_changed = |simulation: &Simulation| list_leaders(simulation) != leaders;
+        assert!(!simulation.run_until(MAX_STALL, has_changed).unwrap(), "is_down={is_down}");
+    }
+}
