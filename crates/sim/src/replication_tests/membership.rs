@@ -109,17 +109,19 @@ fn a_voter_that_is_being_replaced_regains_its_vote_after_a_power_loss() {
     run_scenario(4, 3, |simulation, nodes| {
         let all_nodes = simulation.list_log_nodes();
         let successor = *all_nodes.iter().find(|node| !nodes.contains(node)).unwrap();
-        // The successor still answers the controller, and never catches up.
-        simulation.world.get_host(successor).added_write_latency = 30 * SECOND;
+        // The move does not end, and the controller does not undo it.
+        simulation.world.freeze_process(successor);
+        simulation.apply_change(Change::SetDraining { node: nodes[2], is_draining: true })?;
         let placement = GroupPlacement { replicas: vec![nodes[0], nodes[1], successor] };
         simulation.apply_change(Change::SetPlacements(vec![(SHARD, placement)]))?;
+        simulation.run_for(SECOND)?;
         simulation.world.cut_power(nodes[2]);
         simulation.start_node(nodes[2])?;
         simulation.measure_append_latency(5 * SECOND)?;
         assert_eq!(simulation.fetch_status(nodes[2])?.unwrap().unconfirmed_reason, None);
         simulation.world.kill_process(nodes[1]);
         simulation.require_append_latency(SECOND, 1000)?;
-        simulation.world.get_host(successor).added_write_latency = Duration::ZERO;
+        simulation.world.resume_process(successor);
         simulation.start_node(nodes[1])
     });
 }
