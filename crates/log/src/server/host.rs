@@ -8,7 +8,9 @@ use std::{
 };
 
 use tailfold_storage::fs::OsFileSystem;
-use tailfold_transport::{NodeConfig, files::create_private_directory};
+use tailfold_transport::{
+    NodeConfig, credentials::permits_fault_injection, files::create_private_directory,
+};
 
 use super::vm_generation::VmGeneration;
 use crate::node::{DirectoryPair, HostMonitor, NodeError};
@@ -19,6 +21,8 @@ const BOOT_ID_PATH: &str = "/proc/sys/kernel/random/boot_id";
 const SHUTDOWN_FILE: &str = "/run/nologin";
 /// In a mark directory, a symbolic link to the node's data directory.
 const DATA_LINK: &str = "data";
+/// In a mark directory of a cluster from `dev` or `bench`, a symbolic link to the node's configuration.
+const LOCAL_CONFIG_LINK: &str = "local-config";
 
 pub struct OsHost {
     /// The counter and its value at the start of the process.
@@ -94,18 +98,24 @@ pub fn prepare_mark_directory(config: &NodeConfig, host: &OsHost) -> Result<Path
     let root_lock = File::open(&root).and_then(|file| file.lock().map(|()| file));
     let _root_lock = root_lock.map_err(NodeError::map_io("lock", &root))?;
     lock_directory(&path)?;
-    let link = path.join(DATA_LINK);
-    drop(fs::remove_file(&link));
-    symlink(&config.data_dir, &link).map_err(NodeError::map_io("create", &link))?;
+    let is_local =
+        permits_fault_injection(&config.directory).is_ok_and(|is_permitted| is_permitted);
+    let config_link = is_local.then_some((LOCAL_CONFIG_LINK, &config.directory));
+    for (name, target) in config_link.into_iter().chain([(DATA_LINK, &config.data_dir)]) {
+        let link = path.join(name);
+        drop(fs::remove_file(&link));
+        let target = std::path::absolute(target).map_err(NodeError::map_io("resolve", target))?;
+        symlink(target, &link).map_err(NodeError::map_io("create", &link))?;
+    }
     remove_orphaned_marks(&root);
     Ok(path)
 }
 
-/// Frees the memory of marks whose node is not running and whose data directory is gone. Deleting
-/// a mark is always safe, so errors are ignored.
+/// Frees the memory of the marks of deleted local clusters. Other marks stay until a reboot, because
+/// a missing directory can be that of an unmounted disk. A failure leaves marks, so it is ignored.
 fn remove_orphaned_marks(root: &Path) {
     for path in fs::read_dir(root).into_iter().flatten().flatten().map(|entry| entry.path()) {
-        let link = path.join(DATA_LINK);
+        let link = path.join(LOCAL_CONFIG_LINK);
         let is_orphaned = link.is_symlink() && link.try_exists().is_ok_and(|exists| !exists);
         if is_orphaned && File::open(&path).is_ok_and(|directory| directory.try_lock().is_ok()) {
             drop(fs::remove_dir_all(&path));
@@ -118,20 +128,27 @@ mod tests {
     use super::*;
 
     #[test]
-    fn removes_only_the_marks_of_stopped_nodes_without_data() {
-        let (root, data) = (tempfile::tempdir().unwrap(), tempfile::tempdir().unwrap());
-        let missing = data.path().join("missing");
-        let paths = [("stopped", data.path()), ("running", &missing), ("orphaned", &missing)].map(
-            |(name, data_directory)| {
-                let path = root.path().join(name);
-                create_private_directory(&path).unwrap();
-                symlink(data_directory, path.join(DATA_LINK)).unwrap();
-                path
-            },
-        );
+    fn removes_only_the_marks_of_stopped_nodes_of_deleted_local_clusters() {
+        let (root, node) = (tempfile::tempdir().unwrap(), tempfile::tempdir().unwrap());
+        let missing = node.path().join("missing");
+        let paths = [
+            ("stopped", Some(node.path())),
+            ("running", Some(&missing)),
+            ("orphaned", Some(&missing)),
+            ("installed", None),
+        ]
+        .map(|(name, config_directory)| {
+            let path = root.path().join(name);
+            create_private_directory(&path).unwrap();
+            symlink(&missing, path.join(DATA_LINK)).unwrap();
+            if let Some(target) = config_directory {
+                symlink(target, path.join(LOCAL_CONFIG_LINK)).unwrap();
+            }
+            path
+        });
         lock_directory(&paths[1]).unwrap();
         assert!(matches!(lock_directory(&paths[1]), Err(NodeError::DirectoryLocked { .. })));
         remove_orphaned_marks(root.path());
-        assert_eq!(paths.map(|path| path.exists()), [true, true, false]);
+        assert_eq!(paths.map(|path| path.exists()), [true, true, false, true]);
     }
 }
