@@ -10,7 +10,7 @@ use tailfold_protocol::{
     records::InputRecord,
     timer::FoldPoint,
 };
-use tailfold_runtime::{Program, ReplayCost, RuntimeError, Workload};
+use tailfold_runtime::{CapturedSnapshot, Program, ReplayCost, RuntimeError, Workload};
 
 use crate::{
     inputs::InputRun, schedule::SnapshotSchedule, uncommitted_results::UncommittedResults,
@@ -31,6 +31,8 @@ pub struct WorkloadInstance {
     pub results: UncommittedResults,
     pub schedule: SnapshotSchedule,
     pub is_capturing: bool,
+    /// Carries a capture that a job completed to the event loop.
+    pub completed_capture: Option<Box<CapturedSnapshot>>,
     /// Carries the answer of a query from its job to the event loop.
     pub query_result: Option<Box<(LiveQuery, QueryAnswer)>>,
 }
@@ -68,6 +70,7 @@ impl WorkloadInstance {
             results: UncommittedResults::new(position),
             schedule,
             is_capturing: false,
+            completed_capture: None,
             query_result: None,
         }
     }
@@ -117,6 +120,13 @@ impl WorkloadInstance {
         })
     }
 
+    /// Scans up to `budget_bytes` of memory for the capture in progress, if there is one.
+    pub fn continue_capture(&mut self, budget_bytes: usize) {
+        if let Some(captured) = self.workload.continue_snapshot(budget_bytes) {
+            self.completed_capture = Some(Box::new(captured));
+        }
+    }
+
     /// Runs each migration together with the next transaction, so that the instance is never left
     /// between the two. The task's run must contain the next input.
     pub fn run_task(&mut self, task: &mut FoldTask) -> Result<FoldCost, RuntimeError> {
@@ -127,8 +137,12 @@ impl WorkloadInstance {
             while let Some((boundary, program)) =
                 task.migrations.pop_front_if(|(next, _)| self.workload.is_at_boundary(next, &input))
             {
-                cost.total_ns += self.workload.estimate_snapshot_duration().as_nanos() as u64;
+                let copy_ns = self.workload.estimate_snapshot_duration().as_nanos() as u64;
+                let previous_gas = self.workload.get_replay_cost().gas;
                 self.results.record_migration(self.workload.migrate_to(&program)?);
+                let gas = self.workload.get_replay_cost().gas - previous_gas;
+                self.schedule.record_input(copy_ns + estimate_gas_ns(gas));
+                cost.total_ns += copy_ns;
                 self.workload.adopt_timers(boundary.starts_at, &input);
                 gas_allowance = u64::MAX;
             }

@@ -29,7 +29,7 @@ impl Slot {
             InstanceState::Absent | InstanceState::InJob { .. } => {}
         }
         self.next_boundary_offset = InputOffset(0);
-        self.snapshot.captured = None;
+        (self.snapshot.captured, self.snapshot.is_deferred) = (None, false);
         (self.has_committed, self.is_next_input_long) = (false, false);
     }
 

@@ -104,9 +104,14 @@ impl Slot {
             .min(self.answer_queries(scope))
             .min(self.fold_inputs(scope));
         let had_instance = !matches!(self.instance, InstanceState::Absent);
+        let fold_limit = self.get_fold_limit();
         self.flush_results(scope);
-        let is_discarded = had_instance && matches!(self.instance, InstanceState::Absent);
-        let fallback = if is_discarded { WakeCondition::Retry } else { WakeCondition::Event };
+        let fallback = match self.instance {
+            InstanceState::Absent if had_instance => WakeCondition::Retry,
+            // A standby has reached a snapshot point, and continues to the next.
+            InstanceState::Present(_) if self.get_fold_limit() > fold_limit => WakeCondition::Run,
+            _ => WakeCondition::Event,
+        };
         let condition = condition.min(self.advance_snapshot(scope));
         self.end_probation(scope);
         condition.min(self.fetch_history(scope)).min(fallback)
@@ -118,6 +123,7 @@ impl Slot {
         match &self.instance {
             InstanceState::Present(instance) => {
                 instance.is_capturing
+                    || self.snapshot.is_deferred
                     || self.queries.is_some()
                     || instance.get_offset() < self.input_tail
             }
@@ -125,12 +131,14 @@ impl Slot {
         }
     }
 
-    /// A standby stays at the committed position, so that it can stop at a snapshot point.
+    /// A standby stays at the committed position, so that it can stop at a snapshot point. None is
+    /// among timers, so it enters a series of them as soon as the first has committed.
     fn get_fold_limit(&self) -> InputOffset {
+        let committed_end = self.committed.offset + u64::from(self.committed.timer_count > 0);
         match self.is_owner() {
             true => self.input_tail,
             false => (self.snapshot.targets.first())
-                .map_or(self.committed.offset, |target| target.next_input_offset),
+                .map_or(committed_end, |target| target.next_input_offset),
         }
     }
 
@@ -196,12 +204,14 @@ impl Slot {
         let Some(request) = self.request_job(scope, tier, credit_bytes) else {
             return self.inputs.insert_run(task.run);
         };
-        // The results so far must not wait for the job.
+        // The results and the snapshot so far must not wait for the job, which another can follow.
         self.flush_results(scope);
+        self.advance_snapshot(scope);
         if let InstanceState::Present(mut instance) =
             std::mem::replace(&mut self.instance, InstanceState::Absent)
         {
             self.spawn_job(scope, request, task.run.get_end(), move || {
+                instance.continue_capture(usize::MAX);
                 let cost = instance.run_task(&mut task)?;
                 Ok((instance, cost, Some(task.run)))
             });

@@ -272,6 +272,7 @@ impl Slot {
             && !self.is_awaiting_verdicts
             && self.residency != Residency::Probation
             && self.snapshot.captured.is_none()
+            && !self.snapshot.is_deferred
             && instance.get_offset() >= self.input_tail
         {
             instance.results.trim(self.committed);

@@ -28,6 +28,8 @@ pub(super) struct SnapshotState {
     pub targets: Vec<Position>,
     /// Whether the leader has asked for a snapshot.
     pub is_requested: bool,
+    /// Whether a due snapshot was not taken. It is taken once the workload is idle, at the latest.
+    pub is_deferred: bool,
     /// Waits for the commit of its position.
     pub captured: Option<Box<CapturedSnapshot>>,
     is_encoding: bool,
@@ -60,26 +62,29 @@ impl Slot {
         let point = instance.get_point();
         let seed = scope.host.seed ^ u64::from(self.index.0);
         instance.schedule.update_threshold(seed, || instance.workload.estimate_snapshot_duration());
+        let is_current = point == self.committed && offset == self.input_tail;
         let is_due = if role.is_owner {
             if !self.has_requested_standby && instance.schedule.is_slow_to_restore(config) {
                 self.has_requested_standby = true;
                 scope.port.push_notice(Notice::StandbyNeeded(self.index));
             }
             let is_unsent = point > self.sent.max(self.committed);
-            let is_current = point == self.committed && offset == self.input_tail;
-            (is_unsent && instance.schedule.is_due(config, offset))
-                || (state.is_requested && (is_unsent || is_current))
+            state.is_deferred |= instance.schedule.is_due(config, offset);
+            (state.is_deferred || state.is_requested) && (is_unsent || is_current)
         } else {
             state.is_requested = false;
             let reached_count =
                 state.targets.partition_point(|target| target.next_input_offset <= offset);
-            state.targets.drain(..reached_count).any(|target| target.next_input_offset == offset)
+            let mut reached = state.targets.drain(..reached_count);
+            let is_at_target = reached.any(|target| target.next_input_offset == offset);
+            state.is_deferred = role.takes_snapshots && (state.is_deferred || reached_count > 0);
+            is_at_target || (state.is_deferred && is_current)
         };
         if !is_due || point.timer_count > 0 {
             return;
         }
         // A standby cannot capture a position that no step declares.
-        if role.takes_snapshots || (state.is_requested && offset == self.committed.offset) {
+        if role.takes_snapshots || (role.is_owner && offset == self.committed.offset) {
             let is_busy = instance.is_capturing || state.captured.is_some() || state.is_encoding;
             if is_busy || !scope.uploader.has_capacity(self.app, is_small(instance)) {
                 return;
@@ -88,7 +93,8 @@ impl Slot {
             instance.is_capturing = true;
         }
         instance.results.mark_snapshot_point();
-        (instance.schedule, state.is_requested) = (SnapshotSchedule::new(offset), false);
+        instance.schedule = SnapshotSchedule::new(offset);
+        (state.is_requested, state.is_deferred) = (false, false);
     }
 
     /// Continues a capture, and encodes it once its position is committed and verified.
@@ -99,16 +105,23 @@ impl Slot {
         if instance.is_capturing {
             let scanned_bytes = instance.workload.get_memory_bytes().min(CAPTURE_QUANTUM_BYTES);
             scope.host.charge_loop_time(self.app, scanned_bytes as u64 / CAPTURED_BYTES_PER_NS);
-            let Some(captured) = instance.workload.continue_snapshot(CAPTURE_QUANTUM_BYTES) else {
+            instance.continue_capture(CAPTURE_QUANTUM_BYTES);
+            let Some(captured) = instance.completed_capture.take() else {
                 return WakeCondition::Run;
             };
-            (self.snapshot.captured, instance.is_capturing) = (Some(Box::new(captured)), false);
+            (self.snapshot.captured, instance.is_capturing) = (Some(captured), false);
         }
+        // No event tells an idle workload that the uploader has capacity again.
+        let is_idle = self.committed.offset >= self.input_tail;
+        let condition = match self.snapshot.is_deferred && is_idle {
+            true => WakeCondition::Retry,
+            false => WakeCondition::Event,
+        };
         let is_committed = |captured: &mut Box<CapturedSnapshot>| {
             captured.get_position().next_input_offset <= self.committed.offset
         };
         let Some(captured) = self.snapshot.captured.take_if(is_committed) else {
-            return WakeCondition::Event;
+            return condition;
         };
         assert!(
             instance.get_point() >= captured.get_position().get_point(),
@@ -128,7 +141,7 @@ impl Slot {
                 result: JobResult::Encoded(captured.encode()),
             });
         }
-        WakeCondition::Event
+        condition
     }
 
     pub(super) fn upload_snapshot(&mut self, scope: &mut Scope<'_>, snapshot: EncodedSnapshot) {

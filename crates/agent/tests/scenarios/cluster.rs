@@ -244,6 +244,17 @@ impl Cluster {
         let source = include_str!("guest.wat").replace("MULTIPLIER", &multiplier.to_string());
         let sandbox_version = tailfold_protocol::version::FormatVersion::V2;
         let limits = GuestLimits { gas_per_input, sandbox_version, ..GuestLimits::default() };
+        self.model.multiplier = multiplier;
+        self.propose_module(app, id, &source, limits);
+    }
+
+    pub fn propose_module(
+        &mut self,
+        app: AppId,
+        id: DeploymentId,
+        source: &str,
+        limits: GuestLimits,
+    ) {
         let module = RUNTIME.prepare_module(source.as_bytes(), &limits).unwrap();
         let (module_hash, source_hash) = (module.module_hash, module.source_hash);
         let deployment = Deployment {
@@ -256,7 +267,6 @@ impl Cluster {
         };
         self.log
             .propose_command(self.now, &Command::Deploy { app, deployment, module: module.bytes });
-        self.model.multiplier = multiplier;
         self.run_idle(1);
     }
 

@@ -7,5 +7,6 @@ mod live_queries;
 mod log_node;
 mod model;
 mod network;
+mod replay_bounds;
 mod takeover;
 mod workloads;

@@ -1,0 +1,117 @@
+//! A takeover repeats little work, whether inputs, migrations or timers caused it.
+
+use tailfold_agent::AgentConfig;
+use tailfold_dispatch::{DispatchConfig, TakeoverPolicy};
+use tailfold_protocol::{
+    DeploymentId, deployment::GuestLimits, machine::JobClass, version::FormatVersion,
+};
+
+use crate::{
+    cluster::{Cluster, NEIGHBOR_APP, to_agent},
+    log_node::SHARD,
+    model::InputKind,
+};
+
+const KEY: &str = "merchant";
+/// The first input sets 2,000 timers for one second later. Each takes about 0.1 ms.
+const TIMER_GUEST: &str = r#"(module
+  (import "tailfold" "set_timer" (func $set_timer (param i64 i64)))
+  (memory (export "memory") 1)
+  (func (export "apply") (param i32) (param $offset i64) (param $timestamp_us i64) (local $id i64)
+    (loop $timers
+      (call $set_timer (local.get $id) (i64.add (local.get $timestamp_us) (i64.const 1000000)))
+      (br_if $timers (i64.ne (local.tee $id (i64.add (local.get $id) (i64.const 1))) (i64.const 2000)))))
+  (func (export "handle_timer") (param i64 i64 i64) (local $count i32)
+    (loop $work
+      (br_if $work (i32.ne (local.tee $count (i32.add (local.get $count) (i32.const 1))) (i32.const 70000))))))"#;
+
+fn start_with_standbys() -> Cluster {
+    let takeover_policy = TakeoverPolicy::StandbysForAll;
+    Cluster::start(2, DispatchConfig { takeover_policy, ..Default::default() }, Default::default())
+}
+
+#[test]
+fn an_owner_takes_snapshots_while_jobs_fold_its_backlog() {
+    let mut cluster = Cluster::start(1, DispatchConfig::default(), AgentConfig::default());
+    cluster.append_inputs((0..4000).map(|_| (KEY.into(), InputKind::ExhaustGas)));
+    cluster.wait_until(|cluster| cluster.model.count_pending() <= 1000);
+    let info = cluster.describe_workload(KEY);
+    assert!(info.position.next_input_offset < info.input_tail, "{info:?}");
+    assert!(info.snapshot_offset + 1000 > info.position.next_input_offset, "{info:?}");
+}
+
+#[test]
+fn a_standby_catches_up_in_jobs_while_its_workload_is_idle() {
+    let mut cluster = start_with_standbys();
+    cluster.append_inputs([(KEY.into(), InputKind::Plain)]);
+    cluster.run_idle(50);
+    let standby = cluster.describe_workload(KEY).standby.unwrap();
+    cluster.get_agent(standby).are_jobs_paused = true;
+    for _ in 0..40 {
+        cluster.append_inputs((0..2).map(|_| (KEY.into(), InputKind::ExhaustGas)));
+        cluster.finish_outputs();
+    }
+    cluster.run_idle(600);
+    cluster.get_agent(standby).are_jobs_paused = false;
+    cluster.run_idle(400);
+    let info = cluster.describe_workload(KEY);
+    assert!(info.snapshot_offset + 4 > info.input_tail, "{info:?}");
+}
+
+#[test]
+fn migrations_make_a_snapshot_due() {
+    let mut cluster = Cluster::start(1, DispatchConfig::default(), AgentConfig::default());
+    for multiplier in 1..=20 {
+        cluster.deploy_guest(multiplier);
+        cluster.append_inputs([(KEY.into(), InputKind::Plain)]);
+        cluster.finish_outputs();
+    }
+    assert!(cluster.describe_workload(KEY).snapshot_offset.0 > 0);
+}
+
+#[test]
+fn a_snapshot_that_waits_for_the_previous_one_needs_no_further_input() {
+    let config = AgentConfig { max_snapshot_interval_inputs: 1, ..AgentConfig::default() };
+    let mut cluster = Cluster::start(1, DispatchConfig::default(), config);
+    cluster.append_inputs([(KEY.into(), InputKind::Plain)]);
+    cluster.finish_outputs();
+    cluster.get_agent(to_agent(0)).held_class = Some(JobClass::Background);
+    for _ in 0..2 {
+        cluster.append_inputs([(KEY.into(), InputKind::FillMemory)]);
+        cluster.finish_outputs();
+        cluster.run_idle(100);
+    }
+    assert_eq!(cluster.describe_workload(KEY).snapshot_offset.0, 1);
+    cluster.get_agent(to_agent(0)).held_class = None;
+    cluster.run_idle(300);
+    assert_eq!(cluster.describe_workload(KEY).snapshot_offset.0, 3);
+}
+
+#[test]
+fn a_standby_follows_a_series_of_timers() {
+    let mut cluster = start_with_standbys();
+    let limits = GuestLimits { sandbox_version: FormatVersion::V3, ..GuestLimits::default() };
+    cluster.propose_module(NEIGHBOR_APP, DeploymentId(1), TIMER_GUEST, limits);
+    cluster.append_inputs([("neighbor".into(), InputKind::Plain)]);
+    cluster.run_idle(900);
+    let info = loop {
+        let info = cluster.describe_workload("neighbor");
+        assert_eq!(info.position.next_input_offset.0, 1, "the series has ended");
+        if info.position.timer_count >= 500 {
+            break info;
+        }
+    };
+    // The frozen owner leaves the series unfinished.
+    cluster.get_agent(info.owner.unwrap()).is_frozen = true;
+    cluster.run_idle(10);
+    assert_eq!(cluster.describe_workload("neighbor").standby, info.standby);
+    let position = loop {
+        let standby = &mut cluster.get_agent(info.standby.unwrap()).machine;
+        match standby.inspect_instance(SHARD, info.index) {
+            Some((position, _)) => break position,
+            // A job has the instance.
+            None => cluster.run_idle(1),
+        }
+    };
+    assert!(position.get_point() > info.position.next_input_offset.into(), "{position:?}");
+}
