@@ -17,7 +17,11 @@ different shards, and the first was retried under a later sequence. A resumption
 part of any other.
 
 **What remains.** While kafkajs has calls in flight to two gateways, it can retry a saved batch under the next sequence, with a new
-timestamp. Two awaited calls with equal records send the same bytes, so no broker can tell them apart.
+timestamp. Two awaited calls with equal records send the same bytes, so no broker can tell them apart. After a freeze of two log nodes,
+24 such producers saved no record twice with one gateway (14 and 36 before), and 1 or 2 in each of five runs with two. In one trace a saved batch
+had lost its response under sequence 21, a call to the second gateway raised the counter past it, and its retry came under 31. Other calls
+had been refused under 21 before, so a shard could mark that batch and refuse its content later. That was not built: it covers only
+such histories, and refuses an equal record that is new.
 
 **Cost.** A producer has an entry on every shard, charged as 896 bytes instead of 256. A resumption stops early dispatch for one entry.
 

@@ -148,6 +148,9 @@ impl ProducerRules for JavaProducer {
                 };
                 return;
             }
+            Err(ResponseError::ProducerFenced) => {
+                return reports.push(Report::Fatal(format!("{attempt:?} is fenced")));
+            }
             Err(error) if error.is_retriable() => return,
             Err(_) => {
                 partition.needs_epoch_bump = true;
