@@ -19,10 +19,8 @@ if ((${#packages[@]} > 0)); then
         "${packages[@]}" >/dev/null
 fi
 python3 -m venv "$tools"
-pip_install=("$tools/bin/pip" install --quiet --disable-pip-version-check)
-"${pip_install[@]}" --constraint clients/kafka/tests/requirements.txt confluent-kafka
-export OLD_KAFKA_PYTHON_DIRECTORY=$tools/kafka-python-2.0.2
-"${pip_install[@]}" --upgrade --target "$OLD_KAFKA_PYTHON_DIRECTORY" kafka-python==2.0.2
+"$tools/bin/pip" install --quiet --disable-pip-version-check \
+    --constraint clients/kafka/tests/requirements.txt confluent-kafka
 
 export TAILFOLD_RELEASED_BINARY=${TAILFOLD_RELEASED_BINARY:-$target_directory/releases/tailfold-7bec3d1}
 [[ -x $TAILFOLD_RELEASED_BINARY ]] || scripts/test-upgrade.sh

@@ -140,6 +140,20 @@ class NodeCluster:
         )
         config_path.write_text(config + self.settings[node_id.split("-")[0]])
 
+    def add_log_node(self) -> None:
+        node_id = f"log-{len(self.log_ids)}"
+        self.ports[node_id], self.environments[node_id] = BASE_PORT + len(self.node_ids), {}
+        result = self.run_command(
+            "node", "add", "log", f"127.0.0.1:{self.ports[node_id]}@z{len(self.log_ids)}"
+        )
+        require(
+            result.returncode == 0, f"node add exited {result.returncode}: {result.stderr[-200:]}"
+        )
+        self.log_ids.append(node_id)
+        self.node_ids.append(node_id)
+        self.install_node(node_id)
+        self.start_nodes(node_id)
+
     def deploy_module(self, app: str, module: bytes) -> None:
         path = f"/v1/apps/{app}?on_limit=reject"
         require(
@@ -356,3 +370,23 @@ class NodeCluster:
                     lambda index: self.measure_call(f"live-{index}", timeout_s), range(key_count)
                 )
             )
+
+    def append_record(
+        self, key: str, payload: bytes, timeout_s: float = 20, gateway_id: str = "gateway-0"
+    ) -> Any:
+        """Retry one append with an idempotency key. Return its receipt, or None after
+        `timeout_s`."""
+        deadline = time.monotonic() + timeout_s
+        while (remaining_s := deadline - time.monotonic()) > 0:
+            status, body = self.request(
+                "POST",
+                f"/v1/apps/probe/workloads/{key}/inputs",
+                payload,
+                {"Idempotency-Key": payload[:32].hex()},
+                remaining_s,
+                gateway_id,
+            )
+            if status == 200:
+                return json.loads(body)
+            time.sleep(0.05)
+        return None
