@@ -89,7 +89,8 @@ async fn quotas_refuse_only_new_workloads_and_subscriptions_of_their_application
         let Err(error) = gateway.append_record("new", None, vec![0; 16], None).await else {
             panic!("the gateway saved an input of an eleventh workload");
         };
-        assert!(error.is_definitely_not_saved() && !error.is_transient(), "{error}");
+        assert!(error.to_string().contains("not saved: ") && !error.is_transient(), "{error}");
+        assert!(error.is_definitely_not_saved(), "{error}");
         assert!(error.to_string().contains("max_workloads_per_application=10"), "{error}");
         wait_for_throttle(client, "Application first", "new keys are refused").await?;
 
