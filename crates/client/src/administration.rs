@@ -110,18 +110,6 @@ impl Client {
         expect_variant!(response, MetadataResponse::AdminLog)
     }
 
-    /// Makes the unconfirmed replica of `group` on `node` trust its disk. This can lose
-    /// acknowledged inputs.
-    pub async fn force_confirm(&self, node: NodeId, group: GroupId) -> Result<(), Error> {
-        self.send_request(Recipient::Replica(group, node), Request::ForceConfirm).await.map(drop)
-    }
-
-    /// Makes the replica of `group` on `node` the only voter, after the loss of the group's
-    /// majority. This can lose acknowledged inputs.
-    pub async fn force_sole_voter(&self, node: NodeId, group: GroupId) -> Result<(), Error> {
-        self.send_request(Recipient::Replica(group, node), Request::ForceSoleVoter).await.map(drop)
-    }
-
     /// Sends the request at once.
     pub fn fetch_shard_status(
         &self,

@@ -205,6 +205,16 @@ impl RaftNode {
         self.outbox.request_write();
     }
 
+    /// Returns whether this replica knows that it lacks writes that its node can have acknowledged.
+    pub fn has_lost_data(&self) -> bool {
+        self.restart.data_loss.is_some()
+    }
+
+    /// Returns the number of overrides in the log, including one that has not committed.
+    pub fn get_override_count(&self) -> u32 {
+        self.log.get_latest_membership().version.override_count
+    }
+
     /// Returns whether the log is the one with which the group was created.
     pub(crate) fn has_initial_log(&self) -> bool {
         let membership = self.get_membership();

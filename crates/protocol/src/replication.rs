@@ -406,4 +406,13 @@ pub struct ReplicaStatus {
     /// The files that the replica still reads from the backup that its cluster was restored from.
     #[serde(default, with = "since_v2")]
     pub remote_file_count: u64,
+    /// The end of the replica's log.
+    #[serde(default, with = "crate::version::since_v4")]
+    pub last_position: Option<LogPosition>,
+    /// The number of an operator's overrides in that log.
+    #[serde(default, with = "crate::version::since_v4")]
+    pub override_count: u32,
+    /// Whether the replica knows that it lacks entries that its node can have acknowledged.
+    #[serde(default, with = "crate::version::since_v4")]
+    pub has_lost_data: bool,
 }

@@ -87,11 +87,15 @@ pub(super) fn diagnose_shard(status: &ClusterStatus, shard: GroupId) -> Problem 
     replicas.sort();
     let is_reachable = |node: &NodeId| status.log_nodes.get(node).is_some_and(Result::is_ok);
     let unreachable: Vec<_> = replicas.iter().filter(|node| !is_reachable(node)).collect();
-    let unconfirmed: Vec<_> = list_replicas(status)
-        .filter(|(_, replica)| replica.group == shard && replica.unconfirmed_reason.is_some())
-        .map(|(node, _)| node)
-        .collect();
-    let usable_count = replicas.len().saturating_sub(unreachable.len() + unconfirmed.len());
+    let [unconfirmed, incomplete] = [false, true].map(|has_lost_data| {
+        list_replicas(status)
+            .filter(|(_, replica)| replica.group == shard && replica.unconfirmed_reason.is_some())
+            .filter(|(_, replica)| replica.has_lost_data == has_lost_data)
+            .map(|(node, _)| node)
+            .collect::<Vec<_>>()
+    });
+    let usable_count =
+        replicas.len().saturating_sub(unreachable.len() + unconfirmed.len() + incomplete.len());
     if usable_count > replicas.len() / 2 {
         return Problem::new(
             "A majority of the replicas is up, but no leader answers.",
@@ -105,6 +109,9 @@ pub(super) fn diagnose_shard(status: &ClusterStatus, shard: GroupId) -> Problem 
     if !unconfirmed.is_empty() {
         cause +=
             &format!(" Not yet proven current after a restart: {}.", format_list(&unconfirmed));
+    }
+    if !incomplete.is_empty() {
+        cause += &format!(" Lacking data: {}.", format_list(&incomplete));
     }
     if unreachable.is_empty() {
         return Problem::new(

@@ -282,6 +282,9 @@ mod tests {
                 stalled_voters: Vec::new(),
                 conflict_index: None,
                 remote_file_count: 0,
+                last_position: None,
+                override_count: 0,
+                has_lost_data: false,
             };
             let lanes = vec![LaneStatus {
                 degradations: Vec::new(),

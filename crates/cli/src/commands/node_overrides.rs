@@ -1,9 +1,13 @@
 //! The `tailfold node` commands with which an operator overrides a safety rule of replication.
 
-use anyhow::{Context, ensure};
+use std::collections::BTreeMap;
+
+use anyhow::ensure;
 use serde_json::json;
 use tailfold_client::Client;
-use tailfold_protocol::{GroupId, NodeId, Role, replication::ReplicaStatus, shard::ShardRequest};
+use tailfold_protocol::{
+    Error, GroupId, NodeId, Role, replication::ReplicaStatus, shard::ShardRequest,
+};
 
 use crate::output::{OutputArguments, print_note};
 
@@ -46,6 +50,29 @@ impl OverrideArguments {
     }
 }
 
+/// Fails with each distinct error in `results`, and the `groups` that it applies to.
+fn check_results(groups: &[GroupId], results: Vec<Result<(), Error>>) -> anyhow::Result<()> {
+    let success_count = results.iter().flatten().count();
+    let mut groups_by_error = BTreeMap::<_, Vec<_>>::new();
+    for (group, result) in groups.iter().zip(results) {
+        if let Err(error) = result {
+            let name =
+                if *group == GroupId::METADATA { "metadata".into() } else { group.to_string() };
+            groups_by_error.entry(error.to_string()).or_default().push(name);
+        }
+    }
+    let failures: Vec<_> = (groups_by_error.iter())
+        .map(|(error, names)| format!("groups {}: {error}", names.join(", ")))
+        .collect();
+    ensure!(
+        failures.is_empty(),
+        "the override applied to {success_count} of {} groups\n{}",
+        groups.len(),
+        failures.join("\n")
+    );
+    Ok(())
+}
+
 pub async fn force_confirm(
     client: &Client,
     arguments: OverrideArguments,
@@ -53,20 +80,21 @@ pub async fn force_confirm(
 ) -> anyhow::Result<()> {
     let is_unconfirmed = |replica: &ReplicaStatus| replica.unconfirmed_reason.is_some();
     let groups = arguments.select_groups(client, "unconfirmed", is_unconfirmed).await?;
-    let mut epoch_requests = Vec::new();
+    let (mut epoch_requests, mut results) = (Vec::new(), Vec::new());
     for &group in &groups {
         let result = client.force_confirm(arguments.node, group).await;
-        result.with_context(|| format!("cannot confirm group {group}"))?;
         // The group's next leader can be another replica, which knows nothing of the override.
-        if group != GroupId::METADATA {
+        if group != GroupId::METADATA && result.is_ok() {
             epoch_requests.push((group, client.request_shard(group, ShardRequest::BeginEpoch)));
         }
+        results.push(result);
     }
     for (shard, request) in epoch_requests {
         if let Err(error) = request.await {
             print_note(&format!("the recovery of shard {shard} is not recorded: {error}"));
         }
     }
+    check_results(&groups, results)?;
     output.print_result(&json!({ "confirmed_groups": groups }), |_| {
         format!("Confirmed {} replicas on {}.", groups.len(), arguments.node)
     })
@@ -79,10 +107,7 @@ pub async fn force_sole_voter(
 ) -> anyhow::Result<()> {
     let groups =
         arguments.select_groups(client, "leaderless", |replica| replica.leader.is_none()).await?;
-    for group in &groups {
-        let result = client.force_sole_voter(arguments.node, *group).await;
-        result.with_context(|| format!("cannot override the membership of group {group}"))?;
-    }
+    check_results(&groups, client.force_sole_voter_in(arguments.node, &groups).await)?;
     output.print_result(&json!({ "overridden_groups": groups }), |_| {
         format!(
             "{} is now the only voter of {} groups. Empty the data directories of the lost nodes \

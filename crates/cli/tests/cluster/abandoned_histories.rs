@@ -137,3 +137,67 @@ async fn an_application_without_deployments_is_unknown() -> Result<()> {
     }
     deploy_guest(&client, Guest::Ledger).await.map(drop)
 }
+
+async fn wait_for_leaderless_replicas(client: &Client, nodes: &[NodeId]) -> Result<()> {
+    wait_until("the running replicas have no leader", async || {
+        let mut leaderless_count = 0;
+        for node in nodes {
+            let replicas = list_replicas(client, *node).await;
+            leaderless_count += replicas.iter().filter(|replica| replica.leader.is_none()).count();
+        }
+        leaderless_count == nodes.len() * client.get_cluster_map().list_groups().count()
+    })
+    .await
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn an_override_needs_the_survivor_with_the_most_entries() -> Result<()> {
+    let _permit = acquire_cluster_permit().await;
+    let cluster = start_cluster("--agents 1").await?;
+    let client = cluster.get_access().connect_client(1, WAIT_TIMEOUT).await?;
+    wait_for_three_voters(&client).await?;
+    let [lagging, dead] = LOST_NODES;
+    cluster.kill_nodes(&[lagging])?;
+    client.create_token(Grant::new_admin("recent"), None).await?;
+    cluster.kill_nodes(&[dead])?;
+    wait_for_leaderless_replicas(&client, &[SURVIVOR]).await?;
+    // Without its marks, the lagging node forms no majority with the survivor.
+    let mut config = cluster.get_access().client_config.node;
+    config.id = lagging;
+    crate::support::delete_marks(&config)?;
+    cluster.start_nodes(&[lagging])?;
+    wait_for_leaderless_replicas(&client, &[lagging, SURVIVOR]).await?;
+
+    let group = GroupId::METADATA;
+    let result = client.force_sole_voter(lagging, group).await;
+    ensure!(format!("{result:?}").contains("log-2 is running and has"), "{result:?}");
+    let is_accepted = async || client.force_sole_voter(SURVIVOR, group).await.is_ok();
+    wait_until("the survivor accepts the override", is_accepted).await?;
+    let result = client.force_sole_voter(lagging, group).await;
+    ensure!(format!("{result:?}").contains("log-2 leads the group"), "{result:?}");
+    Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn force_confirm_refuses_a_replica_that_has_lost_data() -> Result<()> {
+    let _permit = acquire_cluster_permit().await;
+    let cluster = start_cluster("--agents 1").await?;
+    let client = cluster.get_access().connect_client(1, WAIT_TIMEOUT).await?;
+    wait_for_three_voters(&client).await?;
+    let emptied = LOST_NODES[0];
+    cluster.kill_nodes(&LOST_NODES)?;
+    wait_for_leaderless_replicas(&client, &[SURVIVOR]).await?;
+    std::fs::remove_dir_all(cluster.get_data_directory(emptied)?)?;
+    cluster.start_nodes(&[emptied])?;
+    wait_for_leaderless_replicas(&client, &[emptied]).await?;
+    let result = client.force_confirm(emptied, GroupId(0)).await;
+    ensure!(format!("{result:?}").contains("has lost data"), "{result:?}");
+    wait_until("the status says that the node lacks data", async || {
+        let mut command = tokio::process::Command::new(crate::support::BINARY);
+        let output = command.args(["status", "--cluster"]).arg(cluster.get_path()).output().await;
+        output.is_ok_and(|output| {
+            String::from_utf8_lossy(&output.stdout).contains("Lacking data: log-0")
+        })
+    })
+    .await
+}

@@ -263,10 +263,10 @@ impl Lane {
                 );
                 authorization.map(|()| Response::LaneStatus(self.build_lane_status()))
             }
-            Request::ForceConfirm => self.find_replica_to_override(session, group).map(|replica| {
-                replica.force_confirmation();
-                Response::Done
-            }),
+            Request::ForceConfirm => {
+                let replica = self.find_replica_to_override(session, group);
+                replica.and_then(Replica::force_confirmation).map(|()| Response::Done)
+            }
             Request::ForceSoleVoter => {
                 let replica = self.find_replica_to_override(session, group);
                 replica.and_then(Replica::force_sole_voter).map(|()| Response::Done)

@@ -532,9 +532,17 @@ impl Replica {
     }
 
     /// Trusts the disk because an operator has confirmed it.
-    pub fn force_confirmation(&mut self) {
+    pub fn force_confirmation(&mut self) -> Result<(), Error> {
+        if self.raft.has_lost_data() && self.raft.get_leader().is_none() {
+            return Err(Error::InvalidRequest(
+                "the replica has lost data, so its disk cannot be confirmed. Start the missing nodes, \
+                 or run `tailfold node force-sole-voter` if they are destroyed"
+                    .into(),
+            ));
+        }
         tracing::warn!(group = %self.group, "an operator confirmed the replica");
         self.raft.force_confirmation();
+        Ok(())
     }
 
     /// Advances the time reference to `stored` and to the time on which the clocks agree, and returns it.

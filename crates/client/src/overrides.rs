@@ -1,0 +1,125 @@
+//! An operator's overrides of the rules of replication.
+
+use std::{cmp::Reverse, collections::BTreeMap};
+
+use tailfold_protocol::{
+    Error, GroupId, LogIndex, NodeId, Role,
+    message::Request,
+    replication::{LogPosition, ReplicaStatus},
+};
+
+use crate::{Client, core::Recipient};
+
+/// The replicas of the log nodes that answered, by group.
+struct ReachableReplicas(BTreeMap<GroupId, Vec<(NodeId, ReplicaStatus)>>);
+
+impl ReachableReplicas {
+    /// Returns the nodes that have the most entries of the latest history of `group`.
+    fn list_current_nodes(&self, group: GroupId) -> Vec<NodeId> {
+        let replicas = || self.list_latest_history(group);
+        // A node of release 0.3 reports only what it has applied.
+        let has_positions = replicas().all(|(_, replica)| replica.last_position.is_some());
+        let get_progress = |replica: &ReplicaStatus| -> (Option<LogPosition>, LogIndex) {
+            if has_positions {
+                (replica.last_position, LogIndex(0))
+            } else {
+                (None, replica.applied_index)
+            }
+        };
+        let max_progress = replicas().map(|(_, replica)| get_progress(replica)).max();
+        let current = replicas().filter(|(_, replica)| Some(get_progress(replica)) == max_progress);
+        current.map(|(node, _)| *node).collect()
+    }
+
+    /// Omits the replicas that an earlier override has abandoned.
+    fn list_latest_history(
+        &self,
+        group: GroupId,
+    ) -> impl Iterator<Item = &(NodeId, ReplicaStatus)> {
+        let replicas = self.0.get(&group).into_iter().flatten();
+        let max_count = replicas.clone().map(|(_, replica)| replica.override_count).max();
+        replicas.filter(move |(_, replica)| Some(replica.override_count) == max_count)
+    }
+
+    /// Returns for each node the number of groups in which no other has more entries.
+    fn count_current_groups(&self) -> BTreeMap<NodeId, usize> {
+        let mut counts = BTreeMap::new();
+        for node in self.0.keys().flat_map(|group| self.list_current_nodes(*group)) {
+            *counts.entry(node).or_default() += 1;
+        }
+        counts
+    }
+
+    /// Fails unless `node` is the one replica from which `group` should continue. Of equal replicas,
+    /// every caller selects the same one, so concurrent overrides cannot give the group two leaders.
+    fn check_sole_voter(
+        &self,
+        node: NodeId,
+        group: GroupId,
+        current_counts: &BTreeMap<NodeId, usize>,
+    ) -> Result<(), Error> {
+        let leader = self.list_latest_history(group).find_map(|(_, replica)| replica.leader);
+        let current_nodes = self.list_current_nodes(group).into_iter();
+        let selected = current_nodes.max_by_key(|node| (current_counts.get(node), Reverse(*node)));
+        match (leader, selected) {
+            (Some(leader), _) => Err(Error::InvalidRequest(format!(
+                "{leader} leads the group, so its majority is not lost"
+            ))),
+            (_, Some(other)) if other != node => Err(Error::InvalidRequest(format!(
+                "{other} is running and has at least the entries of {node}; make that node the only \
+                 voter instead"
+            ))),
+            _ => Ok(()),
+        }
+    }
+}
+
+impl Client {
+    /// Makes the unconfirmed replica of `group` on `node` trust its disk. This can lose acknowledged
+    /// inputs. Fails if the replica knows that it has lost data.
+    pub async fn force_confirm(&self, node: NodeId, group: GroupId) -> Result<(), Error> {
+        self.send_request(Recipient::Replica(group, node), Request::ForceConfirm).await.map(drop)
+    }
+
+    /// Makes the replica of `group` on `node` the only voter, after the loss of the group's majority.
+    /// This can lose acknowledged inputs. Fails if a reachable node has a leader or is a better choice.
+    pub async fn force_sole_voter(&self, node: NodeId, group: GroupId) -> Result<(), Error> {
+        self.force_sole_voter_in(node, &[group]).await.remove(0)
+    }
+
+    /// Returns the result of [`Self::force_sole_voter`] for each of `groups`.
+    pub async fn force_sole_voter_in(
+        &self,
+        node: NodeId,
+        groups: &[GroupId],
+    ) -> Vec<Result<(), Error>> {
+        let replicas = self.fetch_reachable_replicas().await;
+        let (current_counts, mut results) = (replicas.count_current_groups(), Vec::new());
+        for &group in groups {
+            results.push(match replicas.check_sole_voter(node, group, &current_counts) {
+                Ok(()) => {
+                    let recipient = Recipient::Replica(group, node);
+                    self.send_request(recipient, Request::ForceSoleVoter).await.map(drop)
+                }
+                refusal => refusal,
+            });
+        }
+        results
+    }
+
+    async fn fetch_reachable_replicas(&self) -> ReachableReplicas {
+        let (client, map) = (self.with_status_timeout(), self.get_cluster_map());
+        let responses: Vec<_> = map
+            .list_nodes(Role::Log)
+            .map(|(node, _)| (node, client.fetch_log_node_status(node)))
+            .collect();
+        let mut groups = BTreeMap::<_, Vec<_>>::new();
+        for (node, response) in responses {
+            let lanes = response.await.into_iter().flat_map(|status| status.lanes);
+            for replica in lanes.flat_map(|lane| lane.replicas) {
+                groups.entry(replica.group).or_default().push((node, replica));
+            }
+        }
+        ReachableReplicas(groups)
+    }
+}
