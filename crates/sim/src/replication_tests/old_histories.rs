@@ -168,3 +168,22 @@ fn old_disks_on_a_minority_do_not_recover_an_earlier_membership() {
         });
     }
 }
+
+/// A known issue: neither the node nor the client has any evidence of the group's growth.
+#[test]
+#[should_panic(expected = "Durability: workload 0 offset")]
+fn a_former_sole_voter_acknowledges_nothing_to_a_client_with_an_old_map() {
+    run_on_one_node(|simulation| {
+        let client = Traffic::CLIENTS[0];
+        simulation.rewind_first_node(false)?;
+        simulation.world.kill_process(client);
+        let others = [simulation.list_servers(), simulation.world.list_nodes(Role::Gateway)];
+        simulation.block_paths(&[FIRST_NODE, client], &others.concat(), false);
+        [FIRST_NODE, client].into_iter().try_for_each(|node| simulation.start_node(node))?;
+        simulation.run_for(5 * SECOND)?;
+        let state = simulation.append_one_input(5 * SECOND)?;
+        assert_ne!(state, AppendState::Acknowledged, "the former sole voter acknowledged an input");
+        simulation.heal_network();
+        Ok(())
+    });
+}
