@@ -49,6 +49,9 @@ def encode_line(key: str, data: bytes, idempotency_key: str | None) -> str:
     if len(data) > MAX_RECORD_BYTES:
         message = f"the record has {len(data)} bytes, limit_bytes={MAX_RECORD_BYTES}"
         raise TailfoldError("too_large", message, "not_saved")
+    if key in (".", ".."):
+        message = f"key={key!r} is reserved, because HTTP clients remove it from a URL's path"
+        raise TailfoldError("invalid_request", message, "not_saved")
     line = (
         f'{{"key":{_encode_key("key", key)},"data":"{b2a_base64(data, newline=False).decode()}"}}\n'
     )

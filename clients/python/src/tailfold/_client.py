@@ -4,6 +4,7 @@ import json
 import os
 import secrets
 import warnings
+from collections import Counter
 from collections.abc import Iterable, Iterator, Sequence
 from datetime import UTC, datetime
 from pathlib import Path
@@ -15,7 +16,7 @@ from ._appends import Appender, AppendResult, encode_line
 from ._calls import call_workload
 from ._errors import BatchError, TailfoldError
 from ._producer import Producer
-from ._transport import Backoff, Transport, parse_lines
+from ._transport import Backoff, ReadBackoff, Transport, parse_lines
 from ._types import (
     CallResult,
     Fault,
@@ -85,6 +86,7 @@ class Client:
 
     Each operation is retried after transient failures, on the next gateway, for `timeout_s`.
     `ca_file` verifies an HTTPS gateway: pass the `trusted-cas.pem` of any node or client directory.
+    Each new connection reads it again.
     """
 
     def __init__(
@@ -205,8 +207,27 @@ class Client:
     ) -> Iterator[Fault]:
         """Yields the open faults or, with `scan_history`, all inside the audit horizon."""
         path = _build_path(app, None, "/rejections", key=key, all=scan_history)
-        for lines in self._transport.stream_lines(path):
-            yield from map(parse_fault, lines)
+        backoff = ReadBackoff(self._timeout_s)
+        # A retry lists from the start, in any order. One timer can fault twice before one input.
+        yielded_counts: Counter[object] = Counter()
+        while True:
+            repeated_counts, has_progress = yielded_counts.copy(), False
+            try:
+                for lines in self._transport.stream_lines(path, backoff.attempt_timeout_s):
+                    for fault in map(parse_fault, lines):
+                        identity = (fault.key, fault.input_offset, fault.timer_id, fault.kind)
+                        if repeated_counts[identity]:
+                            repeated_counts[identity] -= 1
+                            continue
+                        yielded_counts[identity] += 1
+                        has_progress = True
+                        yield fault
+                return
+            except TailfoldError as error:
+                if has_progress:
+                    backoff = ReadBackoff(self._timeout_s)
+                if not backoff.wait_for_retry(error):
+                    raise
 
     def redrive(self, app: str, key: str | None = None, *, scan_history: bool = False) -> int:
         """Appends the input of each open fault again, once. Returns their number.
@@ -373,7 +394,9 @@ class Client:
                 if error.code == "invalid_request" and "field `idempotent`" in error.message:
                     if unknown_error or idempotency_key is not None:
                         raise (unknown_error or error) from None
-                    return self._transport.send_request("POST", path, None, timeout_s)
+                    return self._transport.send_request(
+                        "POST", path, None, timeout_s, can_retry=False
+                    )
                 if not backoff.wait_for_retry(error):
                     raise
                 if error.outcome != "not_saved":
@@ -387,10 +410,11 @@ class Client:
         timeout_s: float | None = None,
         headers: dict[str, str] | None = None,
     ) -> bytes:
-        backoff = Backoff(self._timeout_s)
+        backoff = ReadBackoff(self._timeout_s)
         while True:
+            attempt_timeout_s = backoff.attempt_timeout_s if method == "GET" else timeout_s
             try:
-                return self._transport.send_request(method, path, body, timeout_s, headers)
+                return self._transport.send_request(method, path, body, attempt_timeout_s, headers)
             except TailfoldError as error:
                 if not backoff.wait_for_retry(error):
                     raise

@@ -9,12 +9,14 @@ import selectors
 import ssl
 import time
 from collections import deque
-from collections.abc import Iterator, Sequence
-from contextlib import contextmanager
+from collections.abc import Callable, Iterator, Sequence
+from contextlib import contextmanager, suppress
+from functools import partial
 from typing import Any
 from urllib.parse import SplitResult, urlsplit
 
 from ._errors import TailfoldError, parse_error
+from ._monitored_socket import CHECK_INTERVAL_S, MonitoredSocket
 
 # Longer than the 5 s between the heartbeats of a subscription.
 ATTEMPT_TIMEOUT_S = 12.0
@@ -42,6 +44,27 @@ class Backoff:
         time.sleep(self._delay_s * random.uniform(0.5, 1.0))
         self._delay_s = min(2 * self._delay_s, _MAX_BACKOFF_S)
         return True
+
+
+class ReadBackoff(Backoff):
+    """Also chooses each attempt's timeout, for a read that can take longer than one attempt.
+
+    The first timeout can mean a frozen gateway behind a load balancer, so it stays short. After it,
+    `attempt_timeout_s` lasts until `ATTEMPT_TIMEOUT_S` past the operation's deadline.
+    """
+
+    def __init__(self, timeout_s: float) -> None:
+        super().__init__(timeout_s)
+        self._has_timed_out = False
+
+    @property
+    def attempt_timeout_s(self) -> float | None:
+        remaining_s = max(0.0, self._deadline - time.monotonic())
+        return remaining_s + ATTEMPT_TIMEOUT_S if self._has_timed_out else None
+
+    def wait_for_retry(self, error: TailfoldError) -> bool:
+        self._has_timed_out |= isinstance(error.__cause__, TimeoutError)
+        return super().wait_for_retry(error)
 
 
 def parse_lines(body: bytes) -> list[dict[str, Any]]:
@@ -77,7 +100,10 @@ def _is_open(connection: http.client.HTTPConnection) -> bool:
 
 
 class Transport:
-    """Sends each request once, to the current gateway. A transient failure selects the next."""
+    """Sends each request once, to the current gateway. A transient failure selects the next.
+
+    A request that waits also fails once its gateway is not ready and another one is.
+    """
 
     def __init__(
         self, urls: Sequence[str], token: str, ca_file: str | None, timeout_s: float
@@ -92,6 +118,7 @@ class Transport:
         self._url_index = 0
         self._headers = {"Authorization": f"Bearer {token}"}
         uses_tls = any(url.scheme == "https" for url in self._urls)
+        self._ca_file = ca_file and os.path.abspath(ca_file)
         self._tls_context = ssl.create_default_context(cafile=ca_file) if uses_tls else None
         # A forked process must not share a socket.
         self._idle_connections: deque[_IdleConnection] = deque()
@@ -108,14 +135,19 @@ class Transport:
         body: bytes | None = None,
         timeout_s: float | None = None,
         headers: dict[str, str] | None = None,
+        *,
+        can_retry: bool = True,
     ) -> bytes:
+        """Without `can_retry`, it waits for `timeout_s` even if the gateway is not ready."""
         timeout_s = timeout_s or self._attempt_timeout_s
-        with self._open_response(method, path, body, timeout_s, headers) as response:
+        with self._open_response(method, path, body, timeout_s, headers, can_retry) as response:
             return response.read()
 
-    def stream_lines(self, path: str) -> Iterator[list[dict[str, Any]]]:
+    def stream_lines(
+        self, path: str, timeout_s: float | None = None
+    ) -> Iterator[list[dict[str, Any]]]:
         """Yields the lines of a response as they arrive. Raises if its last line is an error."""
-        with self._open_response("GET", path, None, ATTEMPT_TIMEOUT_S) as response:
+        with self._open_response("GET", path, None, timeout_s or ATTEMPT_TIMEOUT_S) as response:
             partial_line = b""
             while chunk := response.read1(_READ_SIZE_BYTES):
                 complete_lines, _, partial_line = (partial_line + chunk).rpartition(b"\n")
@@ -142,8 +174,60 @@ class Transport:
             connection.close()
         url = self._urls[url_index]
         if url.scheme == "https":
+            self._reload_ca_file()
             return http.client.HTTPSConnection(url.netloc, context=self._tls_context)
         return http.client.HTTPConnection(url.netloc)
+
+    def _reload_ca_file(self) -> None:
+        """Keeps the previous authorities while `ca_file` is missing or invalid, as in a copy."""
+        if self._ca_file:
+            with suppress(OSError):
+                self._tls_context = ssl.create_default_context(cafile=self._ca_file)
+
+    def _connect(
+        self,
+        connection: http.client.HTTPConnection,
+        timeout_s: float,
+        check_peer: Callable[[], None] | None,
+    ) -> None:
+        if connection.sock is None and check_peer and timeout_s > CHECK_INTERVAL_S:
+            connection.timeout = CHECK_INTERVAL_S
+            try:
+                connection.connect()
+            except TimeoutError:
+                connection.close()
+                check_peer()
+        if connection.sock is None:
+            connection.timeout = timeout_s
+            connection.connect()
+        if len(self._urls) == 1:
+            connection.sock.settimeout(timeout_s)
+            return
+        if not isinstance(connection.sock, MonitoredSocket):
+            # A later failover could leave a long request, such as a dry run, no time for a retry.
+            connection.sock = MonitoredSocket(connection.sock, self._attempt_timeout_s)
+        connection.sock.set_timeout(timeout_s, check_peer)
+
+    def _probe_gateway(self, url_index: int) -> TailfoldError | None:
+        """Returns None if the gateway is ready."""
+        try:
+            with self._start_request(url_index, "GET", "/readyz", None, CHECK_INTERVAL_S) as probe:
+                probe.read()
+        except TailfoldError as error:
+            return error
+        return None
+
+    def _check_gateway(self, url_index: int) -> None:
+        """Selects a ready gateway and raises, if the one at `url_index` cannot serve requests."""
+        error = self._probe_gateway(url_index)
+        # A draining gateway is not ready, and still completes its requests.
+        if error is None or not error.is_transient or "is draining" in error.message:
+            return
+        for distance in range(1, len(self._urls)):
+            other_index = (url_index + distance) % len(self._urls)
+            if self._probe_gateway(other_index) is None:
+                self._url_index = other_index
+                raise ConnectionAbortedError(f"the gateway is not ready: {error.message}")
 
     @contextmanager
     def _open_response(
@@ -153,36 +237,52 @@ class Transport:
         body: bytes | None,
         timeout_s: float,
         headers: dict[str, str] | None = None,
+        can_retry: bool = True,
+    ) -> Iterator[http.client.HTTPResponse]:
+        url_index = self._url_index
+        can_fail_over = can_retry and len(self._urls) > 1
+        check_peer = partial(self._check_gateway, url_index) if can_fail_over else None
+        try:
+            with self._start_request(
+                url_index, method, path, body, timeout_s, headers, check_peer
+            ) as response:
+                yield response
+        except TailfoldError as error:
+            if error.is_transient and self._url_index == url_index:
+                self._url_index = (url_index + 1) % len(self._urls)
+            raise
+
+    @contextmanager
+    def _start_request(
+        self,
+        url_index: int,
+        method: str,
+        path: str,
+        body: bytes | None,
+        timeout_s: float,
+        headers: dict[str, str] | None = None,
+        check_peer: Callable[[], None] | None = None,
     ) -> Iterator[http.client.HTTPResponse]:
         headers = self._headers | (headers or {})
-        url_index = self._url_index
         url = self._urls[url_index]
         connection = self._get_connection(url_index)
         is_reusable = is_sent = False
         try:
-            try:
-                connection.timeout = timeout_s
-                if connection.sock is None:
-                    connection.connect()
-                connection.sock.settimeout(timeout_s)
-                is_sent = True
-                connection.request(method, url.path.rstrip("/") + path, body, headers)
-                response = connection.getresponse()
-                if response.status >= 300:
-                    raise _read_error(response)
-                yield response
-                is_reusable = response.isclosed()
-            except (OSError, http.client.HTTPException) as cause:
-                is_untrusted = isinstance(cause, ssl.SSLCertVerificationError)
-                raise TailfoldError(
-                    "untrusted_certificate" if is_untrusted else "connection_failed",
-                    f"{url.netloc}: {cause!r}",
-                    None if is_sent or method != "POST" else "not_saved",
-                ) from cause
-        except TailfoldError as error:
-            if error.is_transient:
-                self._url_index = (url_index + 1) % len(self._urls)
-            raise
+            self._connect(connection, timeout_s, check_peer)
+            is_sent = True
+            connection.request(method, url.path.rstrip("/") + path, body, headers)
+            response = connection.getresponse()
+            if response.status >= 300:
+                raise _read_error(response)
+            yield response
+            is_reusable = response.isclosed()
+        except (OSError, http.client.HTTPException) as cause:
+            is_untrusted = isinstance(cause, ssl.SSLCertVerificationError)
+            raise TailfoldError(
+                "untrusted_certificate" if is_untrusted else "connection_failed",
+                f"{url.netloc}: {cause!r}",
+                None if is_sent or method != "POST" else "not_saved",
+            ) from cause
         finally:
             if is_reusable and len(self._idle_connections) < _MAX_IDLE_CONNECTIONS:
                 self._idle_connections.append(((os.getpid(), url_index), connection, time.time()))
