@@ -60,6 +60,9 @@ pub(crate) struct BatchHeader {
     pub checkpoint: Option<CheckpointRef>,
     /// From the first checkpoint of the latest run that has one, to that run's end.
     pub restorable_period: Option<Period>,
+    /// Of the group's membership. A leader with a lower one has an abandoned history.
+    #[serde(default, with = "tailfold_protocol::version::since_v4")]
+    pub override_count: u32,
 }
 
 impl BatchHeader {
@@ -79,7 +82,16 @@ impl BatchHeader {
             .max_by_key(|checkpoint| checkpoint.number);
         let restorable_period = previous.and_then(|batch| batch.restorable_period);
         let (position, time) = (last.get_position(), last.time);
-        let mut header = Self { number, run_start, position, time, checkpoint, restorable_period };
+        let override_count = previous.map_or(0, |batch| batch.override_count);
+        let mut header = Self {
+            number,
+            run_start,
+            position,
+            time,
+            checkpoint,
+            restorable_period,
+            override_count,
+        };
         if let Some(checkpoint) = header.get_base_checkpoint() {
             let was_restorable =
                 continues_run && previous.and_then(Self::get_base_checkpoint).is_some();

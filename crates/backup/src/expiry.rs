@@ -102,6 +102,7 @@ mod tests {
         let start = Timestamp(if number < 20 { 5 } else { 195 });
         BatchHeader {
             number,
+            override_count: 0,
             run_start: if number > 10 { 11 } else { 0 },
             position: Default::default(),
             time,

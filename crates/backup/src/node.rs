@@ -49,7 +49,11 @@ impl NodeBackup {
 
     /// Returns what the node tells its peers.
     pub fn get_health(&self, storage: &Storage) -> ArchiveHealth {
-        ArchiveHealth { has_seen_marker: storage.has_seen_marker(), ..self.lock_state().health }
+        let has_seen_marker = storage.has_seen_marker();
+        let seconds =
+            if has_seen_marker { storage.get_config().restore_window.as_secs() } else { 0 };
+        let restore_window_seconds = seconds.try_into().unwrap_or(u32::MAX);
+        ArchiveHealth { has_seen_marker, restore_window_seconds, ..self.lock_state().health }
     }
 
     /// Fails if a peer's archive has a later backup of the metadata group than this node's. The

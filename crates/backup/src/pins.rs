@@ -8,7 +8,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use tailfold_storage::{DurableCheckpoint, ExpiredObject, StorageError};
 
 use crate::{
-    chain::{Chain, count_objects},
+    chain::Chain,
     checkpoint::{FileObject, is_owned_by_backup},
     object::{ObjectRequests, skip_damage},
 };
@@ -56,11 +56,8 @@ impl Chain<'_> {
         &self,
         objects: &mut Vec<ExpiredObject>,
     ) -> Result<(), StorageError> {
-        let has_checkpoint = |number| self.archive.has_object(&self.get_checkpoint_name(number));
-        let index = match self.read_index()? {
-            None if count_objects(0, has_checkpoint)? == 0 => return Ok(()),
-            index => index.unwrap_or_default(),
-        };
+        // Only an index shows that a checkpoint has expired. One that seems missing can be refused.
+        let index = self.read_index()?.unwrap_or_default();
         let pins: Pins =
             skip_damage(self.archive.fetch_value(&self.get_pins_name()))?.unwrap_or_default();
         objects.retain(|object| {
@@ -174,7 +171,7 @@ mod tests {
             chain.retain_deletable_objects(&mut objects).unwrap();
             !objects.is_empty()
         };
-        assert!(is_deletable());
+        assert!(!is_deletable());
         for number in 0..30 {
             upload_checkpoint(chain, if number == 10 { &lagging } else { &trimmed });
         }

@@ -39,7 +39,7 @@ pub struct ArchiveProbe {
 }
 
 impl ArchiveProbe {
-    /// `peer_batch` is the latest `metadata_batch` of any peer. `storage` must have an archive.
+    /// `peer_batch` is the latest `metadata_batch` of any peer.
     pub fn tick(
         &mut self,
         now: MonotonicTime,
@@ -47,6 +47,14 @@ impl ArchiveProbe {
         executor: &dyn Executor,
         peer_batch: Option<BatchId>,
     ) {
+        if !storage.has_archive() {
+            // Beside peers that have a backup, a configuration without an archive is a failure too.
+            self.failing_since = peer_batch.and(self.failing_since.or(Some(now)));
+            let health = &mut node.lock_state().health;
+            health.failure_duration = self.failing_since.map(|time| now.duration_since(time));
+            health.has_stalled_upload = self.failing_since.is_some();
+            return;
+        }
         let elapsed = self.started_at.map_or(Duration::MAX, |time| now.duration_since(time));
         match self.job.as_ref().map(Receiver::try_recv) {
             Some(Ok(result)) => {

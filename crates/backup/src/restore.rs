@@ -396,6 +396,7 @@ mod tests {
         for (number, checkpoint_number) in (0..).zip([0, 0, 0, 0, 1]) {
             let header = BatchHeader {
                 number,
+                override_count: 0,
                 run_start: number / 2 * 2,
                 position: Default::default(),
                 time: Timestamp(10 * number as i64 + 10),
@@ -422,26 +423,32 @@ mod tests {
     fn a_restorable_time_outside_every_common_period_is_a_first_backup() {
         let archive = MemoryArchive::default();
         // `checkpoint` is a number, a time and a first batch.
-        let insert_batch = |group,
-                            (number, run_start, time),
-                            checkpoint: Option<(u64, i64, u64)>| {
-            let checkpoint = checkpoint.map(|(number, time, first_batch)| CheckpointRef {
-                number,
-                time: Timestamp(time),
-                first_batch,
-            });
-            let (time, position) = (Timestamp(time), Default::default());
-            let restorable_period = (checkpoint
-                .filter(|checkpoint| checkpoint.first_batch >= run_start))
-            .map(|checkpoint| Period { start: checkpoint.time, end: time });
-            let header =
-                BatchHeader { number, run_start, position, time, checkpoint, restorable_period };
-            let chain = Chain { archive: &archive, group };
-            chain
-                .archive
-                .insert_object(&chain.get_batch_name(number), encode_batch(&header, &[]))
-                .unwrap();
-        };
+        let insert_batch =
+            |group, (number, run_start, time), checkpoint: Option<(u64, i64, u64)>| {
+                let checkpoint = checkpoint.map(|(number, time, first_batch)| CheckpointRef {
+                    number,
+                    time: Timestamp(time),
+                    first_batch,
+                });
+                let (time, position) = (Timestamp(time), Default::default());
+                let restorable_period = (checkpoint
+                    .filter(|checkpoint| checkpoint.first_batch >= run_start))
+                .map(|checkpoint| Period { start: checkpoint.time, end: time });
+                let header = BatchHeader {
+                    number,
+                    run_start,
+                    position,
+                    time,
+                    checkpoint,
+                    restorable_period,
+                    override_count: 0,
+                };
+                let chain = Chain { archive: &archive, group };
+                chain
+                    .archive
+                    .insert_object(&chain.get_batch_name(number), encode_batch(&header, &[]))
+                    .unwrap();
+            };
         insert_batch(GroupId::METADATA, (0, 0, 40), Some((0, 35, 0)));
         insert_batch(GroupId(0), (0, 0, 40), None);
         assert!(lacks_first_backup(&archive, 1).unwrap());

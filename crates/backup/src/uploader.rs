@@ -12,6 +12,7 @@ use tailfold_protocol::{
     GroupId, LogIndex, MonotonicTime, Now, Term, Timestamp,
     backup::{BackupRequest, BackupStatus, DamagedObject},
     memory::MemoryCharge,
+    version::FormatVersion,
 };
 use tailfold_storage::{GroupStore, StorageError};
 use xxhash_rust::xxh3::xxh3_64;
@@ -52,6 +53,9 @@ pub struct BackupTick<'a> {
     pub clock_time: Timestamp,
     /// Of the group's membership. A restore increases that of each shard.
     pub override_count: u32,
+    pub active_version: FormatVersion,
+    /// The longest one of any voter, so that one node's outdated setting deletes nothing early.
+    pub restore_window: Duration,
     pub shard_count: u32,
     pub registration: Option<&'a Arc<Registration>>,
     pub audit_horizon: Duration,
@@ -254,6 +258,11 @@ impl Uploader {
             tick.node.lock_state().stalled_at = Some(now);
         }
         let mut actions = BackupActions::default();
+        if self.last_batch.is_some_and(|batch| batch.override_count > tick.override_count) {
+            self.error =
+                Some("an override has replaced this leader's history in the archive".into());
+            return actions;
+        }
         if let Some(batch) = self.end.and_then(|end| end.header).filter(|_| !self.is_run_broken) {
             actions.seal_index = self.maintenance.tick(tick, store, batch, buffer);
             if self.job.is_none()
@@ -322,6 +331,12 @@ impl Uploader {
                     self.reached_at = buffer.find_apply_time(period.end).unwrap_or(now);
                 }
                 self.last_batch = end.header;
+                // A cut-off majority writes too, until it reads a batch of this leader.
+                if tick.active_version >= FormatVersion::V4
+                    && end.header.is_some_and(|batch| batch.override_count < tick.override_count)
+                {
+                    self.due_at = self.due_at.min(self.started_at + MIN_BATCH_INTERVAL);
+                }
                 if store.get_group() == GroupId::METADATA {
                     tick.node.lock_state().health.metadata_batch =
                         end.header.map(BatchHeader::get_id);
@@ -369,7 +384,10 @@ impl Uploader {
             last.time
         );
         let checkpoint = self.maintenance.get_uploaded_checkpoint();
-        let header = BatchHeader::new(number, previous, continues_run, last, checkpoint);
+        let mut header = BatchHeader::new(number, previous, continues_run, last, checkpoint);
+        if tick.active_version >= FormatVersion::V4 {
+            header.override_count = tick.override_count;
+        }
         self.maintenance.record_entries(entries.iter().map(StampedEntry::get_size_bytes).sum());
         // Otherwise the node's probe suffices.
         let verifies_sharing = previous.is_none_or(|batch| batch.time < self.requested_time)
@@ -397,7 +415,11 @@ impl Uploader {
                 storage.verify_archive()?;
                 return read_end(context, previous);
             }
-            let has_lost_objects = !has_previous()?;
+            // After refused reads, a new run can have taken a number that has expired.
+            let has_lost_objects = match continues_run {
+                true => !has_previous()?,
+                false => chain.read_index()?.is_some_and(|index| index.recent_batch > number),
+            };
             let end = match has_lost_objects {
                 true => storage.verify_archive().and_then(|()| chain.find_end_from(number + 1))?,
                 false => ChainEnd { batch_count: number + 1, header: Some(header) },

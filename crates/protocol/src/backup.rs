@@ -78,11 +78,13 @@ pub struct BackupStatus {
     pub failing_nodes: Vec<NodeId>,
 }
 
-/// A log node's access to the archive. A node without an archive has the default.
+/// A log node's access to the archive.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ArchiveHealth {
     /// Whether the node has ever read the archive's marker at its URL. No peer then creates one.
     pub has_seen_marker: bool,
+    /// Of its configuration once it has seen the marker, and 0 before.
+    pub restore_window_seconds: u32,
     /// For how long its probes have failed.
     pub failure_duration: Option<Duration>,
     /// Whether the upload of a group that it leads has failed or is overdue.

@@ -120,7 +120,7 @@ impl Maintenance {
         buffer: &EntryBuffer,
     ) -> Option<LogIndex> {
         let config = store.get_storage().get_config();
-        let restore_window = config.restore_window.min(tick.audit_horizon);
+        let restore_window = config.restore_window.max(tick.restore_window).min(tick.audit_horizon);
         self.collect_job(tick.now.monotonic, store);
         let published_number = batch.checkpoint.map(|checkpoint| checkpoint.number);
         self.unpublished_checkpoint.take_if(|uploaded| Some(uploaded.number) <= published_number);

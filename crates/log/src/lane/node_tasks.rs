@@ -92,14 +92,10 @@ impl Lane {
 
     fn probe_archive(&mut self) {
         let (info, peers) = (&self.state.info, &self.state.peers);
-        if info.node.storage.has_archive() {
-            let nodes =
-                info.map.list_nodes(Role::Log).filter(|(node, _)| *node != info.get_node_id());
-            let batches =
-                nodes.filter_map(|(node, _)| peers.get_health(node)?.archive.metadata_batch);
-            let node = (&info.node.backup, &info.node.storage);
-            self.tasks.archive_probe.tick(info.now.monotonic, node, &*info.executor, batches.max());
-        }
+        let nodes = info.map.list_nodes(Role::Log).filter(|(node, _)| *node != info.get_node_id());
+        let batches = nodes.filter_map(|(node, _)| peers.get_health(node)?.archive.metadata_batch);
+        let node = (&info.node.backup, &info.node.storage);
+        self.tasks.archive_probe.tick(info.now.monotonic, node, &*info.executor, batches.max());
     }
 
     fn maintain_data_directory(&mut self) -> Result<(), NodeError> {

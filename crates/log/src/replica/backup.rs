@@ -61,12 +61,16 @@ impl ReplicaBackup {
             |node| peers.get_health(node).map(|health| health.archive).unwrap_or_default();
         let voters = raft.list_voter_nodes();
         let has_peer_seen_marker = voters.iter().any(|node| get_health(*node).has_seen_marker);
+        let window_seconds =
+            voters.iter().map(|node| get_health(*node).restore_window_seconds).max();
         self.failing_nodes = voters;
         self.failing_nodes.retain(|node| {
             get_health(*node).failure_duration >= Some(MIN_REPORTED_FAILURE_DURATION)
         });
         let tick = BackupTick {
             has_peer_seen_marker,
+            restore_window: Duration::from_secs(window_seconds.unwrap_or(0).into()),
+            active_version: lane.map.active_version,
             is_leader_failing: raft
                 .get_leader()
                 .is_some_and(|node| get_health(node).failure_duration.is_some()),

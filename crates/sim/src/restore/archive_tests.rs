@@ -2,7 +2,9 @@
 
 use std::time::Duration;
 
-use tailfold_protocol::{GroupId, NodeId, Role, Timestamp, backup::BackupRequest};
+use tailfold_protocol::{
+    GroupId, NodeId, Role, Timestamp, backup::BackupRequest, message::Request,
+};
 use tailfold_storage::StoreConfig;
 
 use super::{points::prepare_restore, status::POLL_INTERVAL};
@@ -262,4 +264,74 @@ fn an_outage_of_the_archive_for_all_nodes_causes_no_election() {
         let has_changed = |simulation: &Simulation| list_leaders(simulation) != leaders;
         assert!(!simulation.run_until(MAX_STALL, has_changed).unwrap(), "is_down={is_down}");
     }
+}
+
+#[test]
+fn a_node_with_a_shorter_restore_window_deletes_nothing_early() {
+    let mut simulation = start_simulation(|config| config.restore_window = Duration::from_secs(80));
+    let (node, time) = (simulation.find_leading_node(SHARD), simulation.wait_for_backup());
+    simulation.world.kill_process(node);
+    simulation.world.config.store.restore_window = Duration::from_secs(2);
+    simulation.start_node(node).unwrap();
+    simulation.run_for(Duration::from_secs(60)).unwrap();
+    assert_eq!(simulation.find_leading_node(SHARD), node);
+    let bucket = simulation.get_bucket().clone();
+    simulation.check_restore(&bucket, prepare_restore(&bucket, Some(time)).unwrap()).unwrap();
+}
+
+#[test]
+fn a_node_without_an_archive_in_its_configuration_leads_no_group() {
+    let mut simulation = start_simulation(|_| ());
+    let node = simulation.find_leading_node(SHARD);
+    simulation.world.kill_process(node);
+    let bucket = simulation.world.config.archive.take();
+    simulation.start_node(node).unwrap();
+    simulation.world.config.archive = bucket;
+    simulation.run_for(Duration::from_secs(45)).unwrap();
+    simulation.check_reported_time();
+    let backup = simulation.request_backup(BackupRequest::GetStatus).unwrap();
+    assert_eq!(backup.list_failing_nodes(), [node]);
+}
+
+#[test]
+fn a_majority_that_an_override_has_replaced_stops_its_backup() {
+    // Both runs have the same history so far. The second stands for the nodes that are cut off.
+    let [mut simulation, mut abandoned] =
+        [(); 2].map(|()| start_simulation(|config| config.archive_after = Duration::from_hours(1)));
+    simulation.traffic.next_operation_at = None;
+    simulation.run_for(Duration::from_secs(2)).unwrap();
+    let (nodes, bucket) = (simulation.world.list_nodes(Role::Log), simulation.get_bucket().clone());
+    abandoned.restart_log_nodes(|own_bucket| {
+        own_bucket
+            .lock_faults()
+            .substitutes
+            .extend(nodes.iter().map(|node| (*node, bucket.clone())));
+    });
+    nodes[1..].iter().for_each(|node| simulation.world.kill_process(*node));
+    simulation.run_for(Duration::from_secs(3)).unwrap();
+    for group in simulation.list_groups() {
+        let recipient = tailfold_client::core::Recipient::Replica(group, nodes[0]);
+        simulation.send_request(recipient, Request::ForceSoleVoter, MAX_STALL).unwrap().unwrap();
+    }
+    simulation.traffic.next_operation_at = Some(simulation.world.scheduler.now);
+    let run_both = |simulation: &mut Simulation, abandoned: &mut Simulation| {
+        for _ in 0..100 {
+            simulation.run_for(POLL_INTERVAL).unwrap();
+            let lag = simulation.world.scheduler.now.duration_since(abandoned.world.scheduler.now);
+            abandoned.run_for(lag).unwrap();
+        }
+    };
+    run_both(&mut simulation, &mut abandoned);
+    let start = simulation.wait_for_backup();
+    run_both(&mut simulation, &mut abandoned);
+    let refused = abandoned.request_backup(BackupRequest::GetStatus).unwrap();
+    for status in refused.groups.values() {
+        assert!(
+            status.error.as_ref().is_some_and(|error| error.contains("override")),
+            "{status:?}"
+        );
+    }
+    let backup = simulation.request_backup(BackupRequest::GetStatus).unwrap();
+    assert!(backup.get_restorable_period().unwrap().start <= start, "{start}: {backup:?}");
+    simulation.check_reported_time();
 }
