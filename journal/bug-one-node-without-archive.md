@@ -17,6 +17,9 @@ Probes that only read were rejected: with a read-only mount or policy, the group
 again. Constant writes were rejected for their price and for the versions that they leave in a bucket, so a node writes
 only while it or one of its leaders fails.
 
+The first probe shared the client and the threads of the reads of archived segments. Hanging reads of single objects
+then failed it, which `continues_with_takeovers_while_archive_reads_hang` showed, so it has a client of its own.
+
 **Cost.** One transfer for each group of the node, and an uneven load until it recovers. A group still has no backup if
 none of its replicas reaches the archive.
 

@@ -96,9 +96,10 @@ impl ArchiveProbe {
         }
         drop(state);
         self.writable_since.take_if(|_| elapsed >= PROBE_TIMEOUT);
-        let (node, storage, (sender, receiver)) = (node.clone(), storage.clone(), sync_channel(1));
+        let (node, storage, (sender, receiver)) =
+            (node.clone(), storage.clone_for_probe(), sync_channel(1));
         let job = move || drop(sender.send(probe_archive(&node, &storage, is_writing)));
-        executor.spawn(JobClass::Archive, Box::new(job));
+        executor.spawn(JobClass::Backup, Box::new(job));
         (self.job, self.started_at, self.is_writing) = (Some(receiver), Some(now), is_writing);
     }
 

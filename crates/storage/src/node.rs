@@ -22,6 +22,8 @@ pub struct Storage {
     pub(crate) config: Arc<StoreConfig>,
     pub(crate) file_system: Arc<dyn FileSystem>,
     pub(crate) archive: Option<Arc<dyn Archive>>,
+    /// A second client of `archive`. After a failed read, a client fails concurrent ones at once.
+    pub(crate) probe_archive: Option<Arc<dyn Archive>>,
     /// `None` for an archive that was passed in, which no URL can misdirect.
     pub(crate) archive_identity: Option<Arc<ArchiveIdentity>>,
     pub(crate) sources: Option<Arc<Sources>>,
@@ -38,6 +40,7 @@ impl Storage {
         Self {
             file_system,
             archive: None,
+            probe_archive: None,
             archive_identity: None,
             sources: None,
             backup: None,
@@ -87,7 +90,13 @@ impl Storage {
             data_directory.into(),
         );
         self.archive_identity = Some(Arc::new(identity));
+        self.probe_archive = Some(opener.open_archive(archive, cluster_id)?);
         Ok(self.with_archive(opener.open_archive(archive, cluster_id)?))
+    }
+
+    /// Returns a storage whose requests do not fail because a read of some other object has.
+    pub fn clone_for_probe(&self) -> Self {
+        Self { archive: self.probe_archive.clone(), ..self.clone() }
     }
 
     /// Makes the stores keep the objects that `backup` needs.
