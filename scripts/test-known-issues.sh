@@ -1,6 +1,7 @@
 #!/usr/bin/env bash
 # Runs the tests of the README's known issues, and passes its arguments to tests/known-issues/run.py.
-# Needs root for namespaces and loop mounts, Python 3.11, micromamba, and apt-get if a tool is missing.
+# Needs root for namespaces and loop mounts, Python 3.11, Node.js and micromamba, and apt-get if a
+# tool is missing.
 set -euo pipefail
 
 cd "$(dirname "$0")/.."

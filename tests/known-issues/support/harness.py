@@ -224,6 +224,9 @@ class Cluster:
             "log_level": 2,
         }
 
+    def query_state(self, app: str, key: str) -> Any:
+        return json.loads(self.read_command_output("query", app, key))
+
     def measure_call(self, app: str, key: str, timeout_s: float) -> float:
         """Return the time until one retried append has its outputs, or at least `timeout_s` if
         it has none."""
