@@ -69,7 +69,13 @@ impl SilenceDetector {
         } else {
             self.get_timeout()
         };
-        self.is_suspected = self.timer.poll_expiry(now, self.silent_since, timeout);
+        // A deadline that a corroboration has moved into the past is no delay of this process, which
+        // would extend the confirmation.
+        let mut start = self.silent_since;
+        if !self.timer.is_overdue() && now < self.timer.get_deadline(start, self.get_timeout()) {
+            start = start + now.duration_since(self.timer.get_deadline(start, timeout));
+        }
+        self.is_suspected = self.timer.poll_expiry(now, start, timeout);
         Some(self.timer.get_deadline(self.silent_since, timeout))
     }
 
@@ -79,5 +85,27 @@ impl SilenceDetector {
 
     pub fn get_timeout(&self) -> Duration {
         self.timeout.get_timeout()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_late_corroboration_does_not_extend_the_confirmation() {
+        let [min, max, min_outage] = [80, 400, 600].map(Duration::from_millis);
+        let policy = TimeoutPolicy { min, initial: min, max, min_outage, factor: 3 };
+        let to_time = |time_ms: u64| MonotonicTime(time_ms * 1000);
+        let mut detector = SilenceDetector::new(policy, to_time(0));
+        detector.set_watched(to_time(0), true);
+        // A false alarm raises the timeout to its maximum.
+        detector.poll(to_time(60));
+        (200..=5000).step_by(10).for_each(|time_ms| detector.record_frame(to_time(time_ms)));
+        assert_eq!(detector.get_timeout(), max);
+        detector.record_corroboration();
+        assert_eq!(detector.poll(to_time(5150)), Some(to_time(5170)));
+        detector.poll(to_time(5170));
+        assert!(detector.is_suspected());
     }
 }
