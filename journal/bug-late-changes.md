@@ -22,6 +22,17 @@ A late dismissal closed faults that followed it, and a retried redrive copied an
 Such a retry must continue an unfinished attempt, so its key cannot be used up at its start. A redrive or a dismissal with
 a key therefore ends with `CompleteRedrive`, and later attempts only return its counts.
 
+A model's independent test of this fix found two gaps.
+
+- A deployment took its expected state after its dry run, so a `PUT` of 22 s undid a rollback that had succeeded in its
+  third second. It now takes the state at its start. After a dry run, a conflict is a final error, since Python retries
+  `unavailable` and would undo the rollback after all. A concurrent deployment of the same module is no conflict, so
+  that several replicas of a service can each deploy it.
+- Before version 4, a repeated skip failed although it had skipped, and a repeated rollback returned the latest id.
+  Version 3 stores that a change succeeded, but not its deployment. A replica now keeps that in memory, for reads only.
+  If it has restarted from a later checkpoint, the client reports an unknown outcome instead of a wrong id. Log nodes of
+  release 0.3 cannot be asked.
+
 | Rejected option | Reason |
 |---|---|
 | Read the expected state first | A gateway that is cut off completes that read after the later change |
@@ -32,11 +43,14 @@ a key therefore ends with `CompleteRedrive`, and later attempts only return its 
 **What remains.** A request that is delayed before it reaches a gateway, and of which no attempt has succeeded, looks like
 a new one. Its caller has seen an unknown outcome, and settles it by repeating the request with the same key. After
 an attempt of a redrive or a dismissal that stopped halfway, the retry acts on the faults that are open by then, and counts
-only those.
+only those. Before version 4, a delayed rollback or directive can still undo a later change, which the expected failure
+`a_delayed_skip_ends_no_later_pause_before_version_4` shows.
 
-**Cost.** One more read of the metadata group for each deployment, and about 40 bytes of its state for each change.
+**Cost.** Two more reads of the metadata group for each deployment, and about 40 bytes of its state for each change.
 
-**Tests.** `a_repeated_idempotency_key_has_no_further_effect`, `a_late_transmission_does_not_undo_a_later_change`, and in
+**Tests.** `a_repeated_idempotency_key_has_no_further_effect`, `a_late_transmission_does_not_undo_a_later_change`,
+`a_dry_run_does_not_undo_a_later_rollback`, `a_gateway_refuses_a_delayed_request_that_was_overtaken`,
+`changes_are_safe_to_repeat_before_version_4`, and in
 Python `test_a_late_attempt_of_resume_does_not_end_a_later_pause`, `test_retries_a_release_once_when_its_response_is_lost`,
 `test_a_late_attempt_of_a_dismissal_does_not_close_a_later_fault` and
 `test_an_older_gateway_receives_no_retry_of_a_rollback`.

@@ -15,8 +15,12 @@ operator accepts a change for a module and then stages it.
 The rule runs in apply, so it starts with format version 4, and older entries replay as they ran. Until then the dry run
 uses the new rule, and the leader refuses to propose a promotion for which the two rules differ.
 
-**Cost.** `promote` needs `--allow-state-change` after a canary that named only keys. A command line of release 0.3
-computes the inheritance itself and sends it as an explicit option, so it needs the upgrade too.
+A model's independent test of this fix showed that a command line of release 0.3 still spread the loss, because it
+computes the inheritance itself and sends it as an explicit option. The leader now refuses such a promotion from a
+connection below wire version 4. A leader of release 0.3 has no check, so the new client also refuses before it sends.
+
+**Cost.** `promote` needs `--allow-state-change` after a canary that named only keys. A command line or a gateway of
+release 0.3 cannot promote such a canary even with the option, since its request looks the same.
 
 **Tests.** `promote_does_not_extend_a_loss_that_was_accepted_during_a_canary` and
 `only_a_promotion_of_version_3_inherits_the_allowance_of_one_key`. The last step of

@@ -22,13 +22,41 @@ use crate::Client;
 const MAX_REORDERING_DELAY: Duration = Duration::from_secs(1);
 
 /// What the client knew when a change was requested.
-pub(crate) struct ChangeContext {
+#[derive(Clone)]
+pub struct ChangeContext {
     actor: Option<String>,
     random_id: u64,
     map: Arc<ClusterMap>,
     started_at: Instant,
     /// The deployment that the caller has checked. Another latest one refuses the change.
-    pub checked_deployment: Option<DeploymentId>,
+    pub(crate) checked_deployment: Option<DeploymentId>,
+}
+
+impl ChangeContext {
+    /// Makes the release fail if another deployment of `app_name` has followed its start.
+    pub fn require_same_deployment(&mut self, app_name: &str) {
+        self.checked_deployment = Some(get_latest_id(&self.map, app_name));
+    }
+
+    fn build_conflict_error(&self) -> Error {
+        match self.checked_deployment {
+            // Clients retry `Unavailable`, and that retry would undo the later deployment.
+            Some(id) => Error::InvalidRequest(format!(
+                "the dry run began at deployment {id}, which is no longer the latest one; nothing \
+                 was released, so repeat the command if it is still needed"
+            )),
+            None => Error::Unavailable(
+                "the request had no effect, because it was delayed and could have undone a later \
+                 change of the application; send it again if it is still needed"
+                    .into(),
+            ),
+        }
+    }
+}
+
+pub(crate) fn get_latest_id(map: &ClusterMap, app_name: &str) -> DeploymentId {
+    let app = map.find_application(app_name);
+    app.map(|app| map.applications[app.0 as usize].latest_deployment).unwrap_or_default()
 }
 
 impl Client {
@@ -48,6 +76,25 @@ impl Client {
         self.send_change(&self.begin_change(actor), &change).await
     }
 
+    /// Starts a deployment before its compilation and dry run, for [`Self::finish_release`].
+    pub async fn begin_release(&self, actor: Option<String>) -> Result<ChangeContext, Error> {
+        let mut context = self.begin_change(actor);
+        let map = self.fetch_cluster_map().await?;
+        // A delayed read can contain a change that followed the request.
+        if self.is_within_retry_window(&context) {
+            context.map = map;
+        }
+        Ok(context)
+    }
+
+    fn is_within_retry_window(&self, context: &ChangeContext) -> bool {
+        let retry_window = match context.actor {
+            Some(_) => MAX_REORDERING_DELAY,
+            None => self.retry_policy.timeout,
+        };
+        context.started_at.elapsed() <= retry_window
+    }
+
     pub(crate) fn begin_change(&self, actor: Option<String>) -> ChangeContext {
         ChangeContext {
             actor,
@@ -64,10 +111,19 @@ impl Client {
         change: &Change,
     ) -> Result<Arc<ClusterMap>, Error> {
         let (change_id, mut map) = (self.compute_change_id(context, change), context.map.clone());
-        let retry_window = match context.actor {
-            Some(_) => MAX_REORDERING_DELAY,
-            None => self.retry_policy.timeout,
-        };
+        // From version 4 on, the metadata group compares the deployments when it applies the change.
+        if map.active_version < FormatVersion::V4
+            && let Change::Deploy { app, .. } | Change::Promote { app, .. } = change
+            && (context.checked_deployment.is_some() || !self.is_within_retry_window(context))
+        {
+            let expected_id = context.checked_deployment.unwrap_or(get_latest_id(&map, app));
+            map = self.fetch_cluster_map().await?;
+            if get_latest_id(&map, app) != expected_id
+                && self.fetch_change_result(context, change).await?.is_none()
+            {
+                return Err(context.build_conflict_error());
+            }
+        }
         loop {
             let expected = ExpectedState::from_map(&map, change)
                 .filter(|_| map.active_version >= FormatVersion::V4)
@@ -81,14 +137,8 @@ impl Client {
                 MetadataResponse::ClusterMap(current) => current,
                 response => return expect_variant!(response, MetadataResponse::Changed),
             };
-            if let Some(id) = context.checked_deployment {
-                return Err(build_replacement_error(id));
-            } else if context.started_at.elapsed() > retry_window {
-                return Err(Error::Unavailable(
-                    "the request had no effect, because it was delayed and could have undone a \
-                     later change of the application; send it again if it is still needed"
-                        .into(),
-                ));
+            if context.checked_deployment.is_some() || !self.is_within_retry_window(context) {
+                return Err(context.build_conflict_error());
             }
         }
     }
@@ -99,7 +149,9 @@ impl Client {
         context: &ChangeContext,
         change: &Change,
     ) -> Result<Option<ChangeResult>, Error> {
-        if self.get_cluster_map().active_version < FormatVersion::V4 {
+        if self.idempotency_key.is_none()
+            && self.get_cluster_map().active_version < FormatVersion::V4
+        {
             return Ok(None);
         }
         let change_id = self.compute_change_id(context, change);
@@ -129,10 +181,4 @@ impl Client {
         }
         xxh3_128(&encode_stored(&(key, &context.actor, change)))
     }
-}
-
-pub(crate) fn build_replacement_error(checked_id: DeploymentId) -> Error {
-    Error::InvalidRequest(format!(
-        "deployment {checked_id} was checked, but is no longer the latest one; nothing was promoted"
-    ))
 }

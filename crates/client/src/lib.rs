@@ -62,6 +62,7 @@ pub use administration::{ClusterStatus, LogNodeStatus, generate_token};
 pub use backup::ClusterBackup;
 pub use batch::{PendingBatch, Receipt, RecordBatch};
 pub use call::CallResult;
+pub use changes::ChangeContext;
 pub use client::Client;
 pub use config::{ADMIN_CLIENT_DIRECTORY, ClientConfig};
 pub use cursor::Cursor;

@@ -10,12 +10,11 @@ use tailfold_protocol::{
     metadata::Change,
     release::ReleaseOptions,
     shard::{ShardRequest, ShardResponse},
-    version::FormatVersion,
 };
 
 use crate::{
     Client,
-    changes::{ChangeContext, build_replacement_error},
+    changes::{ChangeContext, get_latest_id},
 };
 
 const POLL_INTERVAL: Duration = Duration::from_millis(10);
@@ -55,12 +54,37 @@ impl Client {
         options: ReleaseOptions,
         actor: Option<String>,
     ) -> Result<(AppId, Deployment), Error> {
+        let context = self.begin_change(actor);
+        self.finish_release(app_name, module, source_hash, limits, options, context).await
+    }
+
+    /// Like [`Self::release_module`], for a release that [`Self::begin_release`] has started.
+    pub async fn finish_release(
+        &self,
+        app_name: &str,
+        module: Bytes,
+        source_hash: Digest,
+        limits: GuestLimits,
+        options: ReleaseOptions,
+        mut context: ChangeContext,
+    ) -> Result<(AppId, Deployment), Error> {
         Error::check_size("the module", module.len(), MAX_MODULE_BYTES)?;
         let (module_hash, options) = (Digest::from_content(&module), options.into());
         let change =
             Change::Deploy { app: app_name.to_owned(), module, source_hash, limits, options };
-        let (app, deployment) =
-            self.install_deployment(app_name, change, self.begin_change(actor)).await?;
+        let mut result = self.install_deployment(app_name, change.clone(), context.clone()).await;
+        // A concurrent deployment of the same module does not invalidate the dry run.
+        if matches!(result, Err(Error::InvalidRequest(_))) && context.checked_deployment.is_some() {
+            let map = self.fetch_cluster_map().await?;
+            let (app, id) = (map.find_application(app_name)?, get_latest_id(&map, app_name));
+            if context.checked_deployment.replace(id) != Some(id)
+                && (self.wait_for_deployment(app_name, app, id).await)
+                    .is_ok_and(|latest| latest.module_hash == module_hash && !latest.is_rollback)
+            {
+                result = self.install_deployment(app_name, change, context).await;
+            }
+        }
+        let (app, deployment) = result?;
         if deployment.module_hash != module_hash {
             return Err(Error::OutcomeUnknown(format!(
                 "the shards have module {} as deployment {} of {app_name:?}, from a concurrent \
@@ -97,12 +121,7 @@ impl Client {
         checked_id: DeploymentId,
         CopyOptions { allows_state_change, actor }: CopyOptions,
     ) -> Result<Deployment, Error> {
-        let map = self.fetch_cluster_map().await?;
-        let latest = map.applications[map.find_application(app_name)?.0 as usize].latest_deployment;
-        // From version 4 on, the metadata group compares them when it applies the change.
-        if map.active_version < FormatVersion::V4 && latest != checked_id {
-            return Err(build_replacement_error(checked_id));
-        }
+        self.fetch_cluster_map().await?.find_application(app_name)?;
         let change = Change::Promote { app: app_name.to_owned(), allows_state_change };
         let mut context = self.begin_change(actor);
         context.checked_deployment = Some(checked_id);
@@ -146,6 +165,21 @@ impl Client {
         })?;
         let latest = map.applications[app.0 as usize].latest_deployment;
         let id = result.map_or(latest, |result| result.deployment);
+        if id == DeploymentId::default() {
+            return Err(Error::OutcomeUnknown(format!(
+                "the deployment of {app_name:?} is saved, but its id is unknown, because it \
+                 preceded format version 4 and a restart of the metadata leader"
+            )));
+        }
+        Ok((app, self.wait_for_deployment(app_name, app, id).await?))
+    }
+
+    async fn wait_for_deployment(
+        &self,
+        app_name: &str,
+        app: AppId,
+        id: DeploymentId,
+    ) -> Result<Deployment, Error> {
         let find_deployment = |response| {
             let deployments = expect_variant!(response, ShardResponse::Deployments)?;
             Ok(deployments.into_iter().find(|deployment| deployment.id == id))
@@ -153,16 +187,8 @@ impl Client {
         let subject = format!("deployment {id} of {app_name:?}");
         let after = Some(DeploymentId(id.0.saturating_sub(1)));
         let request = ShardRequest::ListDeployments { app, after };
-        Ok((
-            app,
-            self.wait_for_shards(
-                &subject,
-                self.shared.layout.list_shards().collect(),
-                request,
-                find_deployment,
-            )
-            .await?,
-        ))
+        let shards = self.shared.layout.list_shards().collect();
+        self.wait_for_shards(&subject, shards, request, find_deployment).await
     }
 
     /// Repeats `request` until `find_change` has a result for each of `pending_shards`, and returns

@@ -130,7 +130,8 @@ impl DeployReport {
     }
 }
 
-/// Validates and deploys `source`. Returns once it governs every new input of `app`.
+/// Validates and deploys `source`. Returns once it governs every new input of `app`. Fails if
+/// another module is deployed, or the application is rolled back, before its dry run ends.
 pub async fn deploy_source(
     client: &Client,
     auditor: &Auditor,
@@ -141,6 +142,7 @@ pub async fn deploy_source(
     let DeployOptions { limits, mut release, allow_state_change, allow_new_traps, actor } = options;
     let state_change = allow_state_change || release.allows_state_change;
     let allowances = Allowances { state_change, new_traps: allow_new_traps };
+    let mut context = client.begin_release(actor).await?;
     let limits = limits.resolve_limits(client, app).await?;
     let module = auditor.prepare_module(source, limits).await?;
     let mut dry_run = None;
@@ -155,9 +157,12 @@ pub async fn deploy_source(
             dry_run = check_candidate(client, auditor, app, candidate, module, allowances).await?;
         }
     }
+    if dry_run.is_some() {
+        context.require_same_deployment(app);
+    }
     release.allows_state_change = state_change;
     let (_, deployment) = client
-        .release_module(app, module.bytes, module.source_hash, limits, release, actor)
+        .finish_release(app, module.bytes, module.source_hash, limits, release, context)
         .await?;
     Ok(DeployReport { dry_run, ..DeployReport::new(app, deployment) })
 }
@@ -181,6 +186,16 @@ pub async fn promote_canary(
         let limits = latest.limits.adopt_rules(client.get_cluster_map().active_version);
         let candidate = Deployment { canary: None, limits, ..latest.clone() };
         dry_run = check_candidate(client, auditor, app, candidate, module, allowances).await?;
+    }
+    // A metadata leader of release 0.3 would apply the inheritance of its version without a check.
+    let version = client.get_cluster_map().active_version;
+    if !allowances.state_change
+        && deployments.last().is_some_and(|latest| {
+            latest.canary.is_some() && Releases(&deployments).is_allowance_promoted(latest, version)
+        })
+    {
+        let feature = "promoting a canary without its allowance of state changes";
+        version.require(FormatVersion::V4, feature)?;
     }
     let options = CopyOptions { allows_state_change: allowances.state_change, actor };
     let checked_id = deployments.last().map(|latest| latest.id).unwrap_or_default();

@@ -99,6 +99,23 @@ impl Applications {
         }
     }
 
+    /// Refuses a promotion by a client of release 0.3, which sends an allowance that it inherited
+    /// under the rule of version 3 as an explicit one.
+    pub(crate) fn check_older_promotion(&self, map: &ClusterMap, name: &str) -> Result<(), Error> {
+        let releases = self.get_releases(map.find_application(name)?);
+        if let Some(latest) = releases.0.last().filter(|latest| latest.canary.is_some())
+            && releases.is_allowance_promoted(latest, FormatVersion::V3)
+            && !releases.is_allowance_promoted(latest, FormatVersion::V4)
+        {
+            return Err(Error::InvalidRequest(format!(
+                "deployment {} allows state changes for some workloads, and a promotion by this \
+                 client would allow them for all; upgrade the command line or the gateway",
+                latest.id
+            )));
+        }
+        Ok(())
+    }
+
     /// Returns whether `change` could undo or repeat one that took effect after `expected`.
     pub(crate) fn is_superseded(
         &self,
@@ -521,6 +538,7 @@ mod tests {
             // Such an entry replays as it ran, and no leader proposes another one.
             let change = Change::Promote { app: "app".into(), allows_state_change: false };
             let is_refused = applications.check_proposal(map, &change).is_err();
+            assert!(applications.check_older_promotion(map, "app").is_err());
             applications.promote_canary(map, "app", false, Timestamp(0)).unwrap();
             let is_inherited = application.get_latest().allows_state_change;
             assert_eq!([is_refused, is_inherited], [version == FormatVersion::V3; 2]);

@@ -20,6 +20,7 @@ use tailfold_protocol::{
     message::{Message, Request, Response},
     metadata::{AdminLogRecord, Change, MetadataRequest, MetadataResponse},
     records::InputRecord,
+    version::FormatVersion,
 };
 use tailfold_service::{Context, Requester, RestoreError, Service, Session};
 use tailfold_storage::{GroupStore, Query, ReadResult, StorageError};
@@ -114,9 +115,14 @@ impl Metadata {
                 .map_err(|error| Error::InvalidRequest(error.to_string()))?;
         }
         if let Some(metadata) = &self.state.metadata
-            && self.state.find_change_result(change_id).is_none()
+            && self.state.find_known_result(change_id).is_none()
         {
             metadata.applications.check_proposal(&metadata.map, &change)?;
+            if let Change::Promote { app, allows_state_change: true } = &change
+                && context.network.get_wire_version(session.connection) < FormatVersion::V4
+            {
+                metadata.applications.check_older_promotion(&metadata.map, app)?;
+            }
         }
         if self.propose_recovery(context) {
             return Err(Error::Unavailable("the metadata group is recovering".into()));
@@ -219,7 +225,7 @@ impl Metadata {
                 records.collect::<Result<_, Error>>().map(MetadataResponse::AdminLog)
             }
             MetadataRequest::GetChangeResult { change_id } => {
-                Ok(MetadataResponse::ChangeResult(self.state.find_change_result(change_id)))
+                Ok(MetadataResponse::ChangeResult(self.state.find_known_result(change_id)))
             }
             MetadataRequest::Change { .. } => unreachable!("a change is proposed, not read"),
         }

@@ -69,6 +69,10 @@ pub struct ReplicatedState {
     /// Oldest first. Each is kept for at least the lifetime of idempotency keys.
     #[serde(default, with = "since_v4")]
     completed_changes: VecDeque<CompletedChange>,
+    /// The results of changes without an expected state, which version 3 cannot store. Only reads
+    /// use them, because replicas differ in them.
+    #[serde(skip)]
+    volatile_results: VecDeque<(u128, ChangeResult)>,
 }
 
 impl ReplicatedState {
@@ -77,8 +81,21 @@ impl ReplicatedState {
         self.metadata.as_ref().map(|metadata| &metadata.map)
     }
 
-    /// See [`tailfold_protocol::metadata::MetadataResponse::ChangeResult`].
-    pub(crate) fn find_change_result(&self, change_id: u128) -> Option<ChangeResult> {
+    /// See [`tailfold_protocol::metadata::MetadataResponse::ChangeResult`]. The result of a change
+    /// that preceded both version 4 and this replica's checkpoint has deployment 0.
+    pub(crate) fn find_known_result(&self, change_id: u128) -> Option<ChangeResult> {
+        self.find_change_result(change_id).or_else(|| {
+            self.recent_results.iter().find(|(id, result)| *id == change_id && result.is_ok())?;
+            let unknown = ChangeResult {
+                deployment: Default::default(),
+                redrive_summary: Default::default(),
+            };
+            let volatile = self.volatile_results.iter().rfind(|(id, _)| *id == change_id);
+            Some(volatile.map_or(unknown, |(_, result)| *result))
+        })
+    }
+
+    fn find_change_result(&self, change_id: u128) -> Option<ChangeResult> {
         let completed = self.completed_changes.iter().rfind(|change| change.change_id == change_id);
         completed.map(|change| change.result)
     }
@@ -149,8 +166,8 @@ impl ReplicatedState {
             return Ok(Outcome::Superseded);
         }
         let result = metadata.apply_change(&change, self.time);
-        if expected.is_some() && result.is_ok() {
-            self.record_completion(change_id, &change);
+        if result.is_ok() {
+            self.record_completion(change_id, &change, expected.is_some());
         }
         let result = result.map(|description| {
             let Some(description) = description else { return };
@@ -167,7 +184,7 @@ impl ReplicatedState {
         result.map(|()| Outcome::Applied)
     }
 
-    fn record_completion(&mut self, change_id: u128, change: &Change) {
+    fn record_completion(&mut self, change_id: u128, change: &Change, is_stored: bool) {
         let map = self.get_cluster_map().expect("a change follows the initialization");
         let Some(state) = ExpectedState::from_map(map, change) else { return };
         let redrive_summary = match change {
@@ -176,6 +193,12 @@ impl ReplicatedState {
         };
         let (time, result) =
             (self.time, ChangeResult { deployment: state.deployment, redrive_summary });
+        if !is_stored {
+            if self.volatile_results.len() == REMEMBERED_CHANGE_COUNT {
+                self.volatile_results.pop_front();
+            }
+            return self.volatile_results.push_back((change_id, result));
+        }
         let expiry = time.saturating_sub(map.retention.idempotency_key_lifetime);
         while self.completed_changes.len() >= REMEMBERED_CHANGE_COUNT
             && self.completed_changes.pop_front_if(|change| change.time < expiry).is_some()

@@ -1,14 +1,23 @@
 //! Administrative requests that are repeated, or arrive after a later one.
 
+use std::{path::Path, pin::pin, time::Duration};
+
+use futures_util::FutureExt;
 use serde_json::json;
+use tailfold_audit::Auditor;
 use tailfold_client::{Client, CopyOptions};
+use tailfold_cluster::{LocalCluster, LocalOptions};
+use tailfold_deploy::{DeployOptions, DeployReport, deploy_source};
 use tailfold_protocol::{
-    DeploymentId,
+    DeploymentId, NodeId, Role,
     metadata::{Change, ExpectedState, MetadataRequest, MetadataResponse},
     pause::{Directive, DirectiveAction},
+    version::FormatVersion,
 };
+use tailfold_runtime::{Runtime, RuntimeConfig};
 
 use super::fixture::{ECHO_MODULE, Fixture, Reply};
+use crate::support::{BINARY, acquire_cluster_permit};
 
 impl Fixture {
     /// Sends every request with the same idempotency key.
@@ -114,4 +123,138 @@ async fn a_promotion_releases_only_the_canary_that_was_checked() {
     let error = promote_deployment(2).await.unwrap_err();
     assert!(error.to_string().contains("no longer the latest"), "{error}");
     assert_eq!(promote_deployment(3).await.unwrap().id, DeploymentId(4));
+}
+
+/// Returns a variant of the echo module, whose `index` changes its hash.
+fn build_echo_module(index: u32) -> String {
+    let fields = ECHO_MODULE.trim_end().strip_suffix(')').unwrap();
+    format!("{fields} (global i32 (i32.const {index})))")
+}
+
+async fn deploy_echo_module(
+    client: &Client,
+    index: u32,
+    options: DeployOptions,
+) -> Result<DeployReport, String> {
+    let auditor = Auditor::new(Runtime::new(RuntimeConfig::default()).unwrap());
+    let result =
+        deploy_source(client, &auditor, "echo", build_echo_module(index).into(), options).await;
+    result.map_err(|error| error.to_string())
+}
+
+/// Suspends a deployment after its start, runs `later_command`, and then continues the deployment.
+async fn overtake_deployment(
+    client: &Client,
+    index: u32,
+    options: DeployOptions,
+    later_command: impl Future,
+) -> Result<DeployReport, String> {
+    client.fetch_cluster_map().await.unwrap();
+    let mut deployment = pin!(deploy_echo_module(client, index, options));
+    assert!(deployment.as_mut().now_or_never().is_none());
+    // The leader answers the deployment's first read before this one.
+    client.fetch_cluster_map().await.unwrap();
+    later_command.await;
+    deployment.await
+}
+
+/// Expects that `echo` has one deployment.
+async fn check_overtaken_dry_runs(client: &Client) {
+    let options = DeployOptions::default;
+    deploy_echo_module(client, 2, options()).await.unwrap();
+    let rollback = async { client.roll_back("echo", None).await.unwrap() };
+    let error = overtake_deployment(client, 3, options(), rollback).await.unwrap_err();
+    assert!(error.contains("no longer the latest"), "{error}");
+
+    let duplicate = async { deploy_echo_module(client, 3, options()).await.unwrap() };
+    let report = overtake_deployment(client, 3, options(), duplicate).await.unwrap();
+    assert_eq!(report.deployment, DeploymentId(4));
+}
+
+#[tokio::test]
+async fn a_dry_run_does_not_undo_a_later_rollback() {
+    let fixture = Fixture::start().await;
+    check_overtaken_dry_runs(&Client::connect(fixture.cluster.get_client_config()).await.unwrap())
+        .await;
+}
+
+async fn check_delayed_requests(client: &Client) {
+    let first = deploy_echo_module(client, 10, DeployOptions::default()).await.unwrap();
+    // A gateway differs from other callers in its `actor`. The allowances omit the dry run.
+    let options = || DeployOptions {
+        actor: Some("admin".into()),
+        allow_state_change: true,
+        allow_new_traps: true,
+        ..DeployOptions::default()
+    };
+    let exceed_delay = || tokio::time::sleep(Duration::from_millis(1100));
+    let rollback = async {
+        client.roll_back("echo", None).await.unwrap();
+        exceed_delay().await;
+    };
+    let error = overtake_deployment(client, 11, options(), rollback).await.unwrap_err();
+    assert!(error.contains("could have undone a later change"), "{error}");
+    let report = overtake_deployment(client, 12, options(), async { exceed_delay().await }).await;
+    assert_eq!(report.unwrap().deployment, first.deployment + 2);
+}
+
+#[tokio::test]
+async fn a_gateway_refuses_a_delayed_request_that_was_overtaken() {
+    let fixture = Fixture::start().await;
+    check_delayed_requests(&Client::connect(fixture.cluster.get_client_config()).await.unwrap())
+        .await;
+}
+
+async fn start_version_3_cluster(directory: &Path) -> anyhow::Result<(LocalCluster, Client)> {
+    let mut options = LocalOptions::new(BINARY);
+    (options.settings.shard_count, options.settings.format_version) = (2, FormatVersion::V3);
+    let mut cluster = LocalCluster::open(directory, options)?;
+    // The activation waits for the gateway.
+    for role in [Role::Log, Role::Agent] {
+        (0..3).try_for_each(|index| cluster.start_node(NodeId::new(role, index), &[]))?;
+    }
+    cluster.wait_until_ready()?;
+    let client = Client::connect(cluster.get_client_config()).await?;
+    deploy_echo_module(&client, 1, DeployOptions::default()).await.unwrap();
+    Ok((cluster, client))
+}
+
+#[tokio::test]
+async fn changes_are_safe_to_repeat_before_version_4() -> anyhow::Result<()> {
+    let _permit = acquire_cluster_permit().await;
+    let directory = tempfile::tempdir()?;
+    let (_cluster, client) = start_version_3_cluster(directory.path()).await?;
+    check_overtaken_dry_runs(&client).await;
+
+    let retrying_client = client.with_idempotency_key(b"k1");
+    for index in [5, 6] {
+        assert_eq!(retrying_client.roll_back("echo", None).await?.id, DeploymentId(5));
+        deploy_echo_module(&client, index, DeployOptions::default()).await.unwrap();
+    }
+    check_delayed_requests(&client).await;
+    client.pause_workloads("echo", Some("a"), None).await?;
+    let append = format!("append echo a --data x --cluster {}", directory.path().display());
+    crate::support::run_json_command(&append).await?;
+    for _ in 0..2 {
+        retrying_client.skip_inputs("echo", Some("a"), None).await?;
+    }
+    assert_eq!(client.fetch_cluster_map().await?.active_version, FormatVersion::V3);
+    Ok(())
+}
+
+/// A known issue: version 3 has no expected state.
+#[tokio::test]
+#[should_panic(expected = "the delayed skip ended a later pause")]
+async fn a_delayed_skip_ends_no_later_pause_before_version_4() {
+    let _permit = acquire_cluster_permit().await;
+    let directory = tempfile::tempdir().unwrap();
+    let (_cluster, client) = start_version_3_cluster(directory.path()).await.unwrap();
+    client.pause_workloads("echo", Some("a"), None).await.unwrap();
+    let append = format!("append echo a --data x --cluster {}", directory.path().display());
+    crate::support::run_json_command(&append).await.unwrap();
+    let mut skip = pin!(client.skip_inputs("echo", Some("a"), Some("admin".into())));
+    assert!(skip.as_mut().now_or_never().is_none());
+    client.pause_workloads("echo", Some("a"), None).await.unwrap();
+    tokio::time::sleep(Duration::from_millis(1100)).await;
+    assert!(skip.await.is_err(), "the delayed skip ended a later pause");
 }
