@@ -7,8 +7,12 @@ use serde::{Deserialize, Serialize};
 
 use super::sequences::BatchId;
 
-/// A producer has up to five unanswered batches of a partition on each of two connections.
-const MAX_SAVED_BATCH_COUNT: usize = 10;
+/// The number of unanswered batches of a partition that a producer can have on one connection.
+const MAX_IN_FLIGHT_BATCH_COUNT: usize = 5;
+/// The number of latest batches that a history keeps, pinned or not.
+const RECENT_BATCH_COUNT: usize = 2 * MAX_IN_FLIGHT_BATCH_COUNT;
+/// The recent batches, and before them the pinned batches of at least four pipelines.
+const MAX_SAVED_BATCH_COUNT: usize = RECENT_BATCH_COUNT + 4 * MAX_IN_FLIGHT_BATCH_COUNT;
 
 /// What a part adds to the [`BatchHistory`].
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -32,6 +36,8 @@ pub struct SavedBatch {
     pub fingerprints: Option<[u64; 2]>,
     /// Whether a record was not saved, because its idempotency key had another payload.
     pub has_key_conflict: bool,
+    /// Whether it can have been unanswered when another pipeline resumed the stream.
+    is_pinned: bool,
 }
 
 /// The last batches of a stream in one shard.
@@ -55,6 +61,15 @@ impl BatchHistory {
         self.batches.iter_mut().rfind(|saved| (saved.epoch, saved.id) == (epoch, id))
     }
 
+    /// The Java client sends any number of batches to a new leader before it retries those that the
+    /// previous one has not answered, so the latter are pinned.
+    pub(super) fn replace_pipeline(&mut self, pipeline_id: u64) {
+        self.pipeline_id = pipeline_id;
+        for saved in self.batches.iter_mut().rev().take(MAX_IN_FLIGHT_BATCH_COUNT) {
+            saved.is_pinned = true;
+        }
+    }
+
     pub(super) fn record_part(&mut self, epoch: i16, evidence: &PartEvidence) {
         let PartEvidence { whole_batch: id, fingerprints, .. } = *evidence;
         // A producer resends in order, so the records that this shard has saved in an earlier epoch
@@ -67,10 +82,15 @@ impl BatchHistory {
             };
             return;
         }
-        if self.batches.len() == MAX_SAVED_BATCH_COUNT {
+        if let Some(index) = self.batches.len().checked_sub(RECENT_BATCH_COUNT)
+            && !self.batches[index].is_pinned
+        {
+            self.batches.remove(index);
+        } else if self.batches.len() == MAX_SAVED_BATCH_COUNT {
             self.batches.remove(0);
         }
         self.batches.reserve_exact(1);
-        self.batches.push(SavedBatch { epoch, id, fingerprints, has_key_conflict: false });
+        let (has_key_conflict, is_pinned) = (false, false);
+        self.batches.push(SavedBatch { epoch, id, fingerprints, has_key_conflict, is_pinned });
     }
 }

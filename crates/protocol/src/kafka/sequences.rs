@@ -112,7 +112,7 @@ impl StreamState {
     pub fn register_pipeline(&mut self, epoch: i16, pipeline_id: u64) {
         self.raise_epoch(epoch);
         if epoch == self.epoch {
-            self.history.pipeline_id = pipeline_id;
+            self.history.replace_pipeline(pipeline_id);
         }
     }
 

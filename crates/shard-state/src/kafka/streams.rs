@@ -21,7 +21,7 @@ const DAY: Duration = Duration::from_hours(24);
 /// The limit of format version 2.
 const DEFAULT_MAX_STREAM_COUNT: usize = 32_768;
 /// An entry with one part and a full history, and its share of the tree's unused capacity.
-const STREAM_BYTES: usize = 896;
+const STREAM_BYTES: usize = 2048;
 
 /// The values of the shard on which a change to its streams depends.
 #[derive(Clone, Copy)]

@@ -63,6 +63,41 @@ async fn only_an_equal_batch_is_acknowledged_under_an_earlier_sequence() {
     assert_input_count(&fixture, BATCH_COUNT).await;
 }
 
+/// The Java client sends this if its leader changes while the previous one does not respond.
+#[tokio::test(flavor = "multi_thread")]
+async fn a_retry_is_acknowledged_after_many_batches_on_other_connections() {
+    let fixture = Fixture::start().await;
+    let get_sequence = Peer::connect(&fixture).await.create_producer().await;
+    let encode_batch = |value: &str, index| build_batch(value).finish_batch(get_sequence(0, index));
+    for indexes in [0..5, 5..40, 40..52, 0..5, 35..40] {
+        let peer = &mut Peer::connect(&fixture).await;
+        for index in indexes {
+            let result = deliver_batch(peer, encode_batch("saved", index)).await;
+            assert_eq!(result, Ok(()), "index={index}");
+        }
+    }
+    let peer = &mut Peer::connect(&fixture).await;
+    assert_eq!(deliver_batch(peer, encode_batch("other", 0)).await, Err(OutOfOrderSequenceNumber));
+    assert_input_count(&fixture, 52).await;
+}
+
+/// aiokafka continues with the next sequence after `INVALID_RECORD`, instead of raising its epoch.
+#[tokio::test(flavor = "multi_thread")]
+#[should_panic(expected = "the batch after the conflict is refused")]
+async fn a_producer_that_keeps_its_epoch_continues_after_a_key_conflict() {
+    let fixture = Fixture::start().await;
+    let peer = &mut Peer::connect(&fixture).await;
+    let get_sequence = peer.create_producer().await;
+    let encode_batch = |value, key, index| {
+        build_timestamped_batch(0..KEY_COUNT, (value, TIMESTAMP_MS), Some(key))
+            .finish_batch(get_sequence(0, index))
+    };
+    assert_eq!(deliver_batch(peer, encode_batch("a", "p0", 0)).await, Ok(()));
+    assert_eq!(deliver_batch(peer, encode_batch("b", "p0", 1)).await, Err(InvalidRecord));
+    let result = deliver_batch(peer, encode_batch("c", "p1", 2)).await;
+    assert_eq!(result, Ok(()), "the batch after the conflict is refused");
+}
+
 #[tokio::test(flavor = "multi_thread")]
 async fn a_delayed_batch_is_not_saved_after_its_sequence_was_reused() {
     let fixture = Fixture::start().await;
