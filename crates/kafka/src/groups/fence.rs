@@ -46,6 +46,25 @@ impl ConnectionStamp {
     }
 }
 
+/// The commits of one partition on the latest connection that has made any.
+struct ConnectionCommits {
+    connection: Stamp,
+    member_id: String,
+    first_offset: i64,
+    last_offset: i64,
+}
+
+impl ConnectionCommits {
+    /// Returns whether these have replaced a commit of `offset` on an earlier connection.
+    ///
+    /// Unrelated clients share the empty `member_id`, and admin clients do not retry a refusal. Only
+    /// a retry identifies such a client: it is the first commit of the later connection.
+    fn has_replaced_commit(&self, member_id: &str, offset: i64) -> bool {
+        let is_replaced_retry = offset == self.first_offset && offset != self.last_offset;
+        self.member_id == member_id && (!member_id.is_empty() || is_replaced_retry)
+    }
+}
+
 /// What this gateway knows about the changes of one group. It outlives the group's task.
 #[derive(Default)]
 pub(super) struct ChangeFence {
@@ -54,8 +73,7 @@ pub(super) struct ChangeFence {
     /// No other gateway has coordinated the group since then.
     takeover: Stamp,
     takeover_generation_id: i32,
-    /// The member id and the connection of each partition's last commit.
-    commits: BTreeMap<(AppId, GroupId), (String, Stamp)>,
+    commits: BTreeMap<(AppId, GroupId), ConnectionCommits>,
     deletion: Stamp,
 }
 
@@ -76,14 +94,28 @@ impl ChangeFence {
         (member_id, generation_id): (&str, i32),
         offsets: &GroupOffsets,
     ) -> Result<(), ResponseError> {
-        let mut commits = offsets.keys().filter_map(|partition| self.commits.get(partition));
+        let is_replaced = offsets.iter().any(|(partition, committed)| {
+            self.commits.get(partition).is_some_and(|commits| {
+                connection < commits.connection
+                    && commits.has_replaced_commit(member_id, committed.offset)
+            })
+        });
         if (connection < self.takeover && generation_id <= self.takeover_generation_id)
-            || commits.any(|(id, stamp)| id == member_id && connection < *stamp)
+            || is_replaced
         {
             return Err(FENCED_CODE);
         }
-        let commit = (member_id.to_owned(), connection);
-        self.commits.extend(offsets.keys().map(|partition| (*partition, commit.clone())));
+        for (partition, committed) in offsets {
+            let previous = self.commits.get(partition).filter(|other| other.member_id == member_id);
+            let first_offset = match previous {
+                Some(previous) if previous.connection > connection => continue,
+                Some(previous) if previous.connection == connection => previous.first_offset,
+                _ => committed.offset,
+            };
+            let (member_id, last_offset) = (member_id.to_owned(), committed.offset);
+            let commits = ConnectionCommits { connection, member_id, first_offset, last_offset };
+            self.commits.insert(*partition, commits);
+        }
         Ok(())
     }
 

@@ -54,7 +54,35 @@ async fn a_delayed_commit_does_not_overwrite_one_of_a_later_connection() {
     let no_member = (&StrBytes::default(), -1);
     let (mut earlier, mut later) = (Peer::connect(&fixture).await, Peer::connect(&fixture).await);
     assert_eq!(earlier.commit_offset(no_member, 10).await, Ok(()));
-    assert_eq!(later.commit_offset(no_member, 20).await, Ok(()));
+    for offset in [100, 20] {
+        assert_eq!(later.commit_offset(no_member, offset).await, Ok(()));
+    }
     assert_eq!(earlier.commit_offset(no_member, 100).await, Err(CoordinatorNotAvailable));
     assert_eq!(later.fetch_committed_offset().await, Ok(Some(20)));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn an_admin_client_resets_the_offset_that_a_later_connection_has_committed() {
+    let fixture = Fixture::start().await;
+    let no_member = (&StrBytes::default(), -1);
+    let mut administrator = Peer::connect(&fixture).await;
+    for _ in 0..2 {
+        let mut consumer = Peer::connect(&fixture).await;
+        assert_eq!(consumer.commit_offset(no_member, 5).await, Ok(()));
+        assert_eq!(administrator.commit_offset(no_member, 0).await, Ok(()));
+        assert_eq!(consumer.fetch_committed_offset().await, Ok(Some(0)));
+    }
+}
+
+/// The gateway receives the same requests as for an admin client's reset, which must succeed.
+#[tokio::test(flavor = "multi_thread")]
+#[should_panic(expected = "the delayed commit took effect")]
+async fn a_delayed_commit_that_was_never_retried_does_not_overwrite_a_later_one() {
+    let fixture = Fixture::start().await;
+    let no_member = (&StrBytes::default(), -1);
+    let (mut earlier, mut later) = (Peer::connect(&fixture).await, Peer::connect(&fixture).await);
+    assert_eq!(later.commit_offset(no_member, 20).await, Ok(()));
+    let _ = earlier.commit_offset(no_member, 100).await;
+    let offset = later.fetch_committed_offset().await.unwrap();
+    assert_eq!(offset, Some(20), "the delayed commit took effect");
 }
