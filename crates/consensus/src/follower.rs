@@ -28,7 +28,30 @@ pub(crate) enum Conflict {
     },
 }
 
+/// Whether the group's history includes the log with which a sole voter started. An earlier process
+/// can have acknowledged entries of a fork, and only a leader's log tells those from an old image.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub(crate) enum StartupLog {
+    Unverified { last_position: LogPosition },
+    Replicated,
+    Unknown,
+}
+
 impl RaftNode {
+    /// Returns whether this replica started as a sole voter, with no entry that its group lacks.
+    pub fn is_startup_log_replicated(&self) -> bool {
+        self.startup_log == StartupLog::Replicated
+    }
+
+    fn verify_startup_log(&mut self, leader_position: LogPosition) {
+        if let StartupLog::Unverified { last_position } = self.startup_log
+            && leader_position.term == last_position.term
+            && leader_position.index >= last_position.index
+        {
+            self.startup_log = StartupLog::Replicated;
+        }
+    }
+
     /// Sets what heartbeat responses report. The replica discards appends while `status.is_backlogged`,
     /// and accepts a leadership transfer only while `status.can_lead`.
     pub fn set_follower_status(&mut self, status: FollowerStatus) {
@@ -85,8 +108,16 @@ impl RaftNode {
         entries: Vec<LogEntry>,
         commit_index: LogIndex,
     ) {
+        self.verify_startup_log(previous);
         let tail = self.log.get_tail();
         if self.log.contradicts_commit(previous) {
+            if let StartupLog::Unverified { last_position } = self.startup_log
+                && previous.index > last_position.index
+            {
+                // The leader's next `previous` is `last_position` if its log includes that.
+                let (index, rejection_hint) = (previous.index, Some(last_position));
+                return self.send(leader, RaftBody::AppendResponse { index, rejection_hint });
+            }
             return self.suspect_conflict(previous.index.min(self.get_commit_index()));
         } else if previous.index > self.get_commit_index() && !tail.contains(previous) {
             let hint = tail.get_position(tail.find_possible_match(previous));
@@ -124,6 +155,13 @@ impl RaftNode {
     ) {
         let committed = self.log.get_committed_position();
         let find_term = |index| Some(term_starts.iter().rfind(|start| start.index <= index)?.term);
+        if let StartupLog::Unverified { last_position } = self.startup_log
+            && last_position.index <= position.index
+        {
+            let is_included = find_term(last_position.index) == Some(last_position.term);
+            self.startup_log =
+                if is_included { StartupLog::Replicated } else { StartupLog::Unknown };
+        }
         let last = self.log.get_last_position();
         if last.index < position.index && find_term(last.index) == Some(last.term) {
             // This log is part of the leader's checkpoint, and can be its only intact copy.

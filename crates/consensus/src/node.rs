@@ -14,8 +14,15 @@ use tailfold_protocol::{
 };
 
 use crate::{
-    LogTail, VotingState, election::Election, follower::Conflict, generations::Generations,
-    leader::Leader, log::Log, output::Outbox, restart::Restart, stop_token::CleanStop,
+    LogTail, VotingState,
+    election::Election,
+    follower::{Conflict, StartupLog},
+    generations::Generations,
+    leader::Leader,
+    log::Log,
+    output::Outbox,
+    restart::Restart,
+    stop_token::CleanStop,
     timer::ElectionTimer,
 };
 
@@ -38,6 +45,7 @@ pub struct RaftNode {
     pub(crate) generations: Generations,
     pub(crate) follower_status: FollowerStatus,
     pub(crate) conflict: Option<Conflict>,
+    pub(crate) startup_log: StartupLog,
     /// The leader no longer holds the entries up to this index.
     pub(crate) required_checkpoint_index: LogIndex,
     /// The other nodes of the group's placement.

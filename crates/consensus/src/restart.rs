@@ -19,8 +19,13 @@ use tailfold_protocol::{
 };
 
 use crate::{
-    DataLoss, HardState, LogTail, Mark, RaftNode, follower::Conflict, generations::Generations,
-    leader::Recovery, log::Log, node::Role, stop_token::CleanStop,
+    DataLoss, HardState, LogTail, Mark, RaftNode,
+    follower::{Conflict, StartupLog},
+    generations::Generations,
+    leader::Recovery,
+    log::Log,
+    node::Role,
+    stop_token::CleanStop,
 };
 
 /// What a replica recovers at its start.
@@ -153,6 +158,7 @@ impl RaftNode {
             generations: Generations::new(state.generation, state.peer_generations),
             follower_status: Default::default(),
             conflict: state.conflict_index.map(|index| Conflict::Confirmed { index }),
+            startup_log: StartupLog::Unknown,
             required_checkpoint_index: LogIndex(0),
             placed_peers: Vec::new(),
             awaits_placement: false,
@@ -180,6 +186,14 @@ impl RaftNode {
         }
         if let Some(mark) = mark.filter(|mark| node.get_log().contains(mark.committed)) {
             node.commit_through(mark.committed.index);
+        }
+        // An abandoned majority can reuse the term of an override, so its positions prove nothing.
+        if node.is_unproven_sole_voter() && node.get_override_count() == 0 {
+            node.startup_log = if node.has_initial_log() {
+                StartupLog::Replicated
+            } else {
+                StartupLog::Unverified { last_position: node.log.get_last_position() }
+            };
         }
         node
     }

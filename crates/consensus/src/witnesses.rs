@@ -47,6 +47,10 @@ impl RaftNode {
 
     /// Returns the nodes outside the electorate whose votes a recovery needs.
     pub fn list_witnesses(&self) -> Vec<NodeId> {
+        // The placement still names the nodes that the override has declared lost.
+        if self.is_sole_voter_node() && self.get_override_count() > 0 {
+            return Vec::new();
+        }
         let electorate = self.list_electorate();
         let is_witness = |node: &NodeId| electorate.iter().all(|voter| voter.get_node() != *node);
         self.placed_peers.iter().copied().filter(is_witness).collect()
@@ -60,7 +64,7 @@ impl RaftNode {
             return 0;
         }
         let random_count = u64::from(self.voting.replica.incarnation) % RANDOM_TERM_COUNT;
-        random_count + if self.placed_peers.is_empty() { 0 } else { WITNESSED_TERM_COUNT }
+        random_count + if self.list_witnesses().is_empty() { 0 } else { WITNESSED_TERM_COUNT }
     }
 
     /// Returns whether `voter` is a witness whose `committed` position this log lacks.

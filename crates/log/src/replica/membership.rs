@@ -189,7 +189,9 @@ impl MembershipPolicy {
         version: MembershipVersion,
     ) {
         let current = raft.get_membership();
-        if !raft.can_change_membership() || current.has_member(replica) {
+        // An abandoned leader's entries would stop the override's survivor as a fork.
+        let is_leader_abandoned = is_abandoned(current.version, version);
+        if !raft.can_change_membership() || current.has_member(replica) || is_leader_abandoned {
             return;
         }
         let node = replica.get_node();

@@ -82,7 +82,7 @@ pub struct Replica {
     load: LoadMeter,
     random: Xoshiro256PlusPlus,
     tick_count: u64,
-    /// The replica started as a sole voter without a proof, and has led no request of another node.
+    /// The replica started as a sole voter without a proof, and has since led no request of another node.
     is_history_private: bool,
 }
 
@@ -160,7 +160,9 @@ impl Replica {
 
     /// Returns whether the replica forked from its group, and acknowledged nothing after the fork.
     pub fn has_private_fork(&self) -> bool {
-        self.is_history_private && self.raft.get_conflict_index().is_some()
+        self.is_history_private
+            && self.raft.is_startup_log_replicated()
+            && self.raft.get_conflict_index().is_some()
     }
 
     /// Returns the reply to `message` if it can be from a leader that an override has abandoned.

@@ -115,6 +115,51 @@ fn a_former_sole_voter_that_was_elected_in_isolation_acknowledges_nothing() {
     }
 }
 
+/// The second process cannot know whether the first one acknowledged an entry of the fork.
+#[test]
+fn a_former_sole_voter_keeps_a_fork_from_before_its_start() {
+    for is_detected_before_reboot in [false, true] {
+        run_on_one_node(|simulation| {
+            simulation.rewind_first_node(false)?;
+            let others =
+                [simulation.list_servers(), simulation.world.list_nodes(Role::Gateway)].concat();
+            simulation.block_paths(&[FIRST_NODE], &others, false);
+            simulation.world.monitor.forked_node = Some(FIRST_NODE);
+            for is_connected in [false, is_detected_before_reboot, true] {
+                simulation.world.cut_power(FIRST_NODE);
+                simulation.start_node(FIRST_NODE)?;
+                simulation.run_for(5 * SECOND)?;
+                if is_connected {
+                    simulation.heal_network();
+                    simulation.run_for(20 * SECOND)?;
+                }
+            }
+            let reason = simulation.fetch_status(FIRST_NODE)?.unwrap().unconfirmed_reason;
+            assert!(reason.as_ref().is_some_and(|text| text.contains("differs")), "{reason:?}");
+
+            simulation.reinstall_node(FIRST_NODE);
+            simulation.start_node(FIRST_NODE)?;
+            simulation.require_convergence()
+        });
+    }
+}
+
+#[test]
+fn the_survivor_of_an_override_resumes_alone_after_a_reboot() {
+    run_scenario(3, 3, |simulation, nodes| {
+        simulation.run_for(SECOND)?;
+        nodes[1..].iter().for_each(|node| simulation.world.kill_process(*node));
+        simulation.run_for(10 * SECOND)?;
+        simulation.send_to_all_replicas(nodes[0], Request::ForceSoleVoter)?;
+        simulation.require_progress()?;
+        simulation.world.cut_power(nodes[0]);
+        simulation.start_node(nodes[0])?;
+        simulation.require_progress()?;
+        nodes[1..].iter().try_for_each(|node| simulation.start_node(*node))?;
+        simulation.require_convergence()
+    });
+}
+
 #[test]
 fn two_reinstalled_nodes_do_not_recover_from_a_lagging_third() {
     run_scenario(3, 3, |simulation, nodes| {

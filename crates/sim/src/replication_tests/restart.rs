@@ -13,7 +13,11 @@ impl Simulation {
         Ok(())
     }
 
-    fn send_to_all_replicas(&mut self, node: NodeId, request: Request) -> Result<(), Violation> {
+    pub(super) fn send_to_all_replicas(
+        &mut self,
+        node: NodeId,
+        request: Request,
+    ) -> Result<(), Violation> {
         for group in self.list_groups() {
             self.send_to_replica(group, node, request.clone())?.expect("the override is accepted");
         }
