@@ -20,6 +20,15 @@ metadata groups took the other's map for changes that it had lost. The same happ
 that group its majority, and an abandoned leader would never learn that it must stop. A removed node is therefore heard
 only in a group in which it still votes.
 
+**A rebooted survivor.** A model's independent test of this change started the lost majority before a rebooted survivor.
+The shards stalled, or the survivor deleted its own replicas; [the fix for old sole voters](bug-old-sole-voter.md) caused
+both. An abandoned leader now also refuses to add a replica with a later override, whose log it would contradict. One of
+release 0.3 still adds it, and `status` reports the fork.
+
+**What remains.** While the survivor is down, a lost majority that kept its disks acknowledges inputs, and deletes them
+when the survivor returns. No fix was tried. Expected failure:
+`tests/known-issues/loss-overridden-majority-accepts-inputs.py`.
+
 **Cost.** If all disks are put back to a time before an override while a gateway keeps running, the metadata group accepts
 no change. The gateways must be stopped for that.
 

@@ -18,7 +18,8 @@ still has `data/bootstrap`, so its replicas were created again and reported no l
 - A client tells each lane the rank of its map. A sole voter with an earlier map refuses that client.
 - A sole voter without a proof waits 1.5 s for a later map before its election.
 - A map with a replicated metadata group outranks one with a sole replica, whatever their versions.
-- A forked sole voter that served no other node is deleted and joins again. Otherwise the fork is reported.
+- A forked sole voter is deleted and joins again if it served no other node since its start, and the leader's log includes
+  the one with which it started. Otherwise the fork is reported.
 
 **What failed or was rejected.**
 
@@ -29,6 +30,19 @@ still has `data/bootstrap`, so its replicas were created again and reported no l
   and dialed again only after the election. That led to the deletion of unobserved forks.
 - Two copies of a disk both continue in the next term at the next index, which breaks log matching and can hide the fork.
   A sole voter's recovery now skips a random number of terms.
+
+**Regressions of the first fix**, found by a model's independent test of that change.
+
+- A restart deleted a forked sole voter with 16 of 16 acknowledged inputs, because only memory recorded that it had served
+  them. A stored flag cannot help: the old image has served requests too. The follower now makes the leader probe the last
+  position of its startup log (`StartupLog` in `consensus/src/follower.rs`), and keeps the fork unless that matches.
+  Test: `a_former_sole_voter_keeps_a_fork_from_before_its_start`.
+- After a reboot, the survivor of `force-sole-voter` waited for the lost nodes, which its placement still named. It now has
+  no witnesses, so an image from that time is protected only by the 1.5 s wait and by clients' maps.
+  Test: `the_survivor_of_an_override_resumes_alone_after_a_reboot`.
+- Open: disks that are all put back to a time before a log node was added wait for the later map of a gateway or command
+  line. That map is the only evidence against an accidental old disk, and ignoring it would bring back the loss, so the
+  operator must put back those maps too. Expected failure: `tests/known-issues/stall-restored-disk-waits-for-later-map.py`.
 
 **What remains.** A sole voter from an old disk that reaches only clients without a later map has no evidence, and serves
 them. It stops when a log node or gateway with a later map reaches it, and `status` then reports the fork.
