@@ -92,6 +92,11 @@ class TcpProxy:
         ):
             event.set() if is_enabled else event.clear()
 
+    def close_connections(self) -> None:
+        for connection in list(self.sockets):
+            with suppress(OSError):
+                connection.shutdown(socket.SHUT_RDWR)
+
     def accept_connections(self) -> None:
         while True:
             threading.Thread(

@@ -140,6 +140,28 @@ class Cluster:
             self.clear_boot_state(config_path.parent.name, must_exist=False)
         shutil.rmtree(self.directory / "cluster", ignore_errors=True)
 
+    def init_cluster(self, *options: str) -> subprocess.CompletedProcess[str]:
+        """Run `tailfold init` for three log nodes, which the next `start` opens."""
+        log_addresses = ",".join(f"127.0.0.1:{BASE_PORT + index}" for index in (1, 2, 3))
+        self.options = []
+        return subprocess.run(
+            [
+                BINARY,
+                "init",
+                self.directory / "cluster",
+                "--gateway",
+                f"127.0.0.1:{BASE_PORT}",
+                "--log",
+                log_addresses,
+                "--agent",
+                f"127.0.0.1:{BASE_PORT + 4}",
+                *options,
+            ],
+            capture_output=True,
+            text=True,
+            timeout=120,
+        )
+
     def set_memory_budget(self, budget_bytes: int) -> None:
         self.kill_all()
         for node_id in self.nodes:
@@ -389,6 +411,18 @@ class Cluster:
         with ThreadPoolExecutor(16) as pool:
             list(pool.map(self.append, keys))
 
+    def read_log(self, key: str, name: str) -> list[dict[str, Any]]:
+        records: list[dict[str, Any]] = []
+        while page := self.get_body(
+            key, f"/{name}?from={len(records)}&limit=1000&encoding=base64"
+        ).splitlines():
+            records += map(json.loads, page)
+        require(
+            [record["offset"] for record in records] == list(range(len(records))),
+            f"{key}: gap in {name}",
+        )
+        return records
+
     def wait_for_processing(self, key: str, timeout_s: float = 60) -> None:
         wait_until(
             lambda: self.get_json(key)["next_input_offset"] >= len(self.acknowledged[key]),
@@ -401,33 +435,6 @@ class Cluster:
         self.append(key, kind=1)
         self.wait_for_processing(key)
         return time.monotonic() - start
-
-
-class LatencyProbe:
-    """Calls 48 workloads of `app` in turn from a thread, and records the highest latency, up to
-    `timeout_s`."""
-
-    def __init__(self, cluster: Cluster, app: str, timeout_s: float) -> None:
-        self.max_latency_s, self.is_stopped = 0.0, threading.Event()
-        self.thread = threading.Thread(
-            target=self.run_calls, args=(cluster, app, timeout_s), daemon=True
-        )
-
-    def __enter__(self) -> "LatencyProbe":
-        self.thread.start()
-        return self
-
-    def __exit__(self, *_: object) -> None:
-        self.is_stopped.set()
-        self.thread.join()
-
-    def run_calls(self, cluster: Cluster, app: str, timeout_s: float) -> None:
-        call_count = 0
-        while not self.is_stopped.wait(0.02):
-            self.max_latency_s = max(
-                self.max_latency_s, cluster.measure_call(app, f"live-{call_count % 48}", timeout_s)
-            )
-            call_count += 1
 
 
 def list_node_ids(cluster: Cluster, role: str) -> list[str]:

@@ -1,15 +1,10 @@
 """Shared code of the storage checks."""
 
 import os
-import struct
 import subprocess
 from pathlib import Path
 
 from support.harness import Cluster
-
-
-def encode_input(command: str, a: int = 0, b: int = 0, filler: bytes = b"") -> bytes:
-    return struct.pack("<cIq", command.encode(), a, b) + filler
 
 
 def build_storage_guest(
@@ -52,18 +47,6 @@ def search_logs(cluster: Cluster, *patterns: str) -> list[str]:
                 if any(pattern in line for pattern in patterns)
             ]
     return matches
-
-
-def measure_peak_mib(cluster: Cluster, node_id: str) -> int:
-    return (
-        int(
-            Path(f"/proc/{cluster.nodes[node_id]['pid']}/status")
-            .read_text()
-            .split("VmHWM:")[1]
-            .split()[0]
-        )
-        >> 10
-    )
 
 
 def replace_variant(module: bytes, variant: int, new_variant: int) -> bytes:
