@@ -126,9 +126,14 @@ impl Streams {
             return Err(Error::ProducerExpired);
         }
         let stream = self.open_stream(id, rules)?;
-        stream.last_active_at = rules.time;
-        stream.has_received_part = rules.version >= FormatVersion::V3;
-        stream.state.accept_part(header)
+        let had_history = stream.has_history();
+        let verdict = stream.state.accept_part(header);
+        // A removal also fences the pipeline. Its part must not hide that removal from the next one.
+        if had_history || header.evidence.is_none() || verdict != Err(Error::ProducerExpired) {
+            stream.last_active_at = rules.time;
+            stream.has_received_part = rules.version >= FormatVersion::V3;
+        }
+        verdict
     }
 
     /// Returns the history's entry for the batch of an accepted part.
@@ -194,7 +199,7 @@ impl Streams {
 
 #[cfg(test)]
 mod tests {
-    use tailfold_protocol::kafka::{KafkaProducerId, sequences::BatchId};
+    use tailfold_protocol::kafka::{KafkaProducerId, history::PartEvidence, sequences::BatchId};
 
     use super::*;
 
@@ -248,6 +253,27 @@ mod tests {
         let rules = build_rules(HORIZON);
         streams.expire_streams(&rules);
         assert_eq!(streams.accept_part(build_id(0), &header, &rules), Err(Error::ProducerExpired));
+    }
+
+    #[test]
+    fn a_fenced_part_does_not_hide_the_removal_of_its_stream() {
+        let (mut streams, rules) = (build_streams(1), build_rules(HORIZON));
+        streams.resume_stream(build_id(0), (1, Some(7)), &rules).unwrap();
+        streams.expire_streams(&rules);
+        let batch = BatchId { first: 5, end: 6, checksum: 0 };
+        let header = PartHeader {
+            epoch: 1,
+            batch,
+            record_count: 1,
+            predecessor_end: 0,
+            complete_end: 5,
+            start: 0,
+            // Another shard had removed the stream before the resumption.
+            expired_through: streams.expired_through,
+            evidence: Some(PartEvidence { pipeline_id: 7, whole_batch: batch, fingerprints: None }),
+        };
+        assert_eq!(streams.accept_part(build_id(0), &header, &rules), Err(Error::ProducerExpired));
+        assert_eq!(streams.build_report(build_id(0)).last_active_at, Timestamp::default());
     }
 
     #[test]
