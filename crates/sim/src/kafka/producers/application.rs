@@ -25,6 +25,8 @@ const COMMON_KEY_COUNT: usize = 6;
 const MAX_PENDING_RECORD_COUNT: usize = 60;
 /// These errors tell a reader that the transmission saved nothing.
 const UNSAVED_MESSAGES: [&str; 2] = ["max_workloads_per_application", "an earlier batch"];
+/// Identifies the only error that may stop a producer.
+const REPETITION_MESSAGE: &str = "repeats a record that was saved in an earlier epoch";
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 enum Library {
@@ -93,8 +95,6 @@ struct Producer {
     suspended_time: Duration,
     pending_record_count: usize,
     last_error: String,
-    /// Whether it has renumbered a record that can be saved and has no idempotency key.
-    may_fail: bool,
     has_failed: bool,
 }
 
@@ -159,7 +159,6 @@ impl Application {
             suspended_time: Duration::ZERO,
             pending_record_count: 0,
             last_error: String::new(),
-            may_fail: false,
             has_failed: false,
         }
     }
@@ -270,6 +269,9 @@ impl Application {
                 created_at,
                 skipped_time,
                 is_acknowledged: false,
+                gateway_mask: 0,
+                has_lost_connection: false,
+                may_stop_producer: false,
                 had_unknown_outcome: false,
                 may_repeat: false,
             };
@@ -302,7 +304,7 @@ impl Application {
                 && producer.transport.prepare_send()
                 && let Some(attempt) = producer.rules.take_attempt(topic, now)
             {
-                self.record_transmission(&attempt.records);
+                self.record_transmission(&attempt.records, producer.transport.leader);
                 let request = build_request(&self.ledger.lock(), &attempt);
                 producer.transport.send_attempt(attempt, request);
             }
@@ -319,12 +321,13 @@ impl Application {
         Ok(())
     }
 
-    fn record_transmission(&self, ids: &[RecordId]) {
+    fn record_transmission(&self, ids: &[RecordId], gateway_index: usize) {
         let skipped_time = self.context.lock_state().skipped_time;
         let lifetime = self.context.client.get_cluster_map().retention.audit_horizon.max(DAY);
         for id in ids {
             let record = &mut self.ledger.lock().records[*id];
             let age = skipped_time - record.skipped_time + 10 * MINUTE;
+            record.gateway_mask |= 1 << gateway_index;
             record.may_repeat |= record.had_unknown_outcome && age >= lifetime;
         }
     }
@@ -344,11 +347,21 @@ impl Application {
                     ResponseError::NetworkException | ResponseError::RequestTimedOut
                 ) && !UNSAVED_MESSAGES.iter().any(|text| message.contains(text));
                 for id in &attempt.records {
-                    self.ledger.lock().records[*id].had_unknown_outcome |= is_unknown;
+                    let record = &mut self.ledger.lock().records[*id];
+                    record.had_unknown_outcome |= is_unknown;
+                    record.has_lost_connection |= error == ResponseError::NetworkException;
                 }
                 producer.last_error = format!("{error:?} {message}");
             }
+            let first_index = reports.len();
             producer.rules.handle_result(&attempt, result, now, &mut reports);
+            let may_stop = self.options.library == Library::Librdkafka
+                && result == Err(ResponseError::OutOfOrderSequenceNumber)
+                && message.contains(REPETITION_MESSAGE)
+                && (attempt.records.iter())
+                    .any(|id| self.ledger.lock().records[*id].may_stop_producer);
+            let is_expected = |report: &mut Report| may_stop && matches!(report, Report::Fatal(_));
+            producer.has_failed |= reports.extract_if(first_index.., is_expected).count() > 0;
         }
         producer.rules.poll(now, &mut reports);
         reports.into_iter().try_for_each(|report| self.handle_report(producer, report))
@@ -358,8 +371,8 @@ impl Application {
         tracing::debug!(self.index, ?report, "Kafka delivery report");
         let records = &mut self.ledger.lock().records;
         let can_expire_keys = self.options.suspend_probability > 0.0;
-        let mut record_renumbering = |record: &mut Record| match record.kind {
-            RecordKind::Plain => producer.may_fail |= record.had_unknown_outcome,
+        let record_renumbering = |record: &mut Record| match record.kind {
+            RecordKind::Plain => record.may_stop_producer |= record.had_unknown_outcome,
             _ => record.may_repeat |= record.had_unknown_outcome && can_expire_keys,
         };
         match report {
@@ -377,12 +390,18 @@ impl Application {
                 ids.into_iter().for_each(|id| record_renumbering(&mut records[id]));
             }
             Report::RenumberedAfterError { records: ids, causes } => {
-                // A gateway must withhold an error while its own topic has such a record.
-                if causes.iter().any(|id| records[*id].topic != records[ids[0]].topic) {
+                let Record { topic, gateway_mask, has_lost_connection, .. } = records[ids[0]];
+                // A connection that received every transmission of both must have withheld the error.
+                let is_unrecognizable = |cause: &Record| {
+                    let has_two_gateways = (cause.gateway_mask | gateway_mask).count_ones() > 1;
+                    cause.topic != topic && (has_two_gateways || has_lost_connection)
+                };
+                if causes.iter().any(|id| is_unrecognizable(&records[*id])) {
                     ids.into_iter().for_each(|id| record_renumbering(&mut records[id]));
                 }
             }
-            Report::Fatal(_) if producer.may_fail => producer.has_failed = true,
+            // The library has stopped, so the responses to its later batches have no effect.
+            Report::Fatal(_) if producer.has_failed => {}
             Report::Fatal(cause) => {
                 fail!(Liveness, "Kafka producer {} failed: {cause}", self.index)
             }

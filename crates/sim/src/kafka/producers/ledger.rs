@@ -35,6 +35,12 @@ pub struct Record {
     /// The sum of the clocks' jumps at its creation.
     pub skipped_time: Duration,
     pub is_acknowledged: bool,
+    /// Has a bit for the index of each gateway to which it was sent.
+    pub gateway_mask: u8,
+    /// Whether a connection closed while it was in flight.
+    pub has_lost_connection: bool,
+    /// Whether it was renumbered with an unknown outcome, in a case that no gateway can prevent.
+    pub may_stop_producer: bool,
     /// Whether a transmission ended without telling the producer that nothing was saved.
     pub had_unknown_outcome: bool,
     /// Whether it met one of the cases in which no broker can recognize a retry.

@@ -5,8 +5,9 @@
 //! with batches in flight while the clocks pass the lifetime of their state.
 //!
 //! A record may be saved twice only if its retry comes after the horizon, or after its idempotency
-//! key has expired. librdkafka may fail only once it has renumbered a record without such a key and
-//! with an unknown outcome, after a delivery timeout or another topic's error.
+//! key has expired. Only librdkafka may fail, and only at the refusal of a batch that repeats a
+//! saved record without such a key. It must have renumbered that record with an unknown outcome,
+//! after a delivery timeout, or after another topic's error if a second connection was involved.
 
 mod application;
 mod java;
