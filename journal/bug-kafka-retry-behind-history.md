@@ -17,4 +17,5 @@ in flight. That takes five changes of leader within one `request.timeout.ms`.
 
 **Cost.** A producer's entry is charged as 2,048 bytes instead of 896.
 
-**Test.** `a_retry_is_acknowledged_after_many_batches_on_other_connections`.
+**Tests.** `a_retry_is_acknowledged_after_many_batches_on_other_connections`, and the expected failure
+`a_retry_is_acknowledged_after_many_leader_changes`.

@@ -81,6 +81,22 @@ async fn a_retry_is_acknowledged_after_many_batches_on_other_connections() {
     assert_input_count(&fixture, 52).await;
 }
 
+#[tokio::test(flavor = "multi_thread")]
+#[should_panic(expected = "the retry is refused")]
+async fn a_retry_is_acknowledged_after_many_leader_changes() {
+    let fixture = Fixture::start().await;
+    let get_sequence = Peer::connect(&fixture).await.create_producer().await;
+    let encode_batch = |index| build_batch("saved").finish_batch(get_sequence(0, index));
+    for first_index in (0..35).step_by(5) {
+        let peer = &mut Peer::connect(&fixture).await;
+        for index in first_index..first_index + 5 {
+            assert_eq!(deliver_batch(peer, encode_batch(index)).await, Ok(()));
+        }
+    }
+    let result = deliver_batch(&mut Peer::connect(&fixture).await, encode_batch(0)).await;
+    assert_eq!(result, Ok(()), "the retry is refused");
+}
+
 /// aiokafka continues with the next sequence after `INVALID_RECORD`, instead of raising its epoch.
 #[tokio::test(flavor = "multi_thread")]
 #[should_panic(expected = "the batch after the conflict is refused")]
