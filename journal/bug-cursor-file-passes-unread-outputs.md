@@ -19,6 +19,10 @@ cursor. Waiting once is not enough, because `head` reads a whole buffer and disc
 
 A reader that reads ahead of its effects, or fails while it processes the last line, can still lose lines. It must store the cursor lines itself.
 
+A model's independent test of this fix showed the loss with a socket as stdout, which Node.js uses. That is open
+(`tests/known-issues/loss-cursor-file-skips-outputs-on-socket.py`). Waiting for the socket's send queue was not tried: a
+Node.js parent reads ahead, so an empty queue would prove nothing.
+
 ## Cost
 
 Two waits of at least 0.1 ms for each batch. With `--cursor-file`, the command no longer exits before the pipe is read.

@@ -41,6 +41,16 @@ A position with a prefix is still refused early if one of its workloads has an o
 of the horizon apart (as configured at the time). Its consumer is then behind by over 15/16 of the horizon. A position before an
 expired output of version 3 is judged by its application. `covers_no_short_idle_period` shows the first case.
 
+## A regression: an accepted position hid a rewind
+
+A model's independent test of this fix resumed a cursor with a prefix that had passed removed outputs, after other keys' later
+outputs had expired. It received 200 and a reused offset. The shard checked the horizon before it looked for a fork, and
+replaced an accepted position by the first output. An idle application had the same fault in release 0.3.
+
+`Lineage::resolve_start` now finds the fork first. It returns `history_lost`, or `before_horizon` if a selected output after the
+fork has expired. A discarded branch counts as intact up to the start of the oldest kept one, so there only an epoch
+shows a fork. `refuses_a_lost_position_of_an_idle_subscription_before_the_horizon` tests it.
+
 ## Tests
 
 `an_idle_prefix_resumes_after_other_keys_have_expired` in `crates/cli/tests/cluster/interface/cursors.rs`,

@@ -15,3 +15,8 @@ for different workloads that share a prefix must be concatenated to be continued
 its line is saved and the command then fails. An input without any saved record is not checked.
 
 **Test.** `saves_nothing_after_a_changed_workload_key`.
+
+**Regression (open).** A model's independent test of this fix showed that an interrupted import is refused if another file
+used its prefix, which release 0.3 accepted. That file's records look like removed lines. The check stays, because a refusal
+is less harmful than a duplicate, and its error now names this cause and the remedy.
+`tests/known-issues/refusal-shared-prefix-blocks-retry.py` shows it.

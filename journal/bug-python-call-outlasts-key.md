@@ -11,3 +11,10 @@ a gateway of release 0.3. A higher minimum lifetime would not help, since `wait_
 receipt still relies on its key for `timeout_s`.
 
 **Test.** `test_a_call_sends_no_record_after_its_receipt`.
+
+**Regression.** A model's independent test of the new endpoint received another input's outputs for a receipt that a restore
+had removed 66 elections earlier, and expired outputs for a recent `timestamp`. The shard selects outputs by offset, and kept only the
+last 64 time gaps, because a receipt had been awaited for seconds. From format version 4 it keeps each gap until it precedes the
+horizon, at 16 bytes for each election. The endpoint also reads the input and compares its timestamp. A mismatch gets 400
+and not `history_lost`, because a caller that has rounded the timestamp must not resend a saved record. The tests are
+`refuses_a_lost_receipt_until_it_precedes_the_horizon` and `a_result_requires_the_timestamp_of_its_input`.

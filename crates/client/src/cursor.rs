@@ -17,8 +17,11 @@ const FORMAT_WITHOUT_HISTORY: u8 = 1;
 const FORMAT_WITH_HISTORY: u8 = 2;
 /// Used only if a position has epochs, because release 0.3 cannot parse it.
 const FORMAT_WITH_EPOCHS: u8 = 3;
-/// Bounds the text, which is part of a URL. Each shard keeps at least its last epoch.
-const MAX_EPOCH_COUNT: usize = 512;
+/// A longer text loses its oldest epochs if it then fits. It is part of a request line, which nginx
+/// limits to 8 KiB by default.
+const MAX_TEXT_LENGTH: usize = 7680;
+/// For each shard of a text that cannot fit. These locate the fork if the last epoch is lost.
+const FALLBACK_EPOCH_COUNT: usize = 2;
 
 /// The position in each subscribed shard. It is valid for one cluster, application and key
 /// prefix: with another prefix, it would skip the earlier outputs of the added workloads.
@@ -97,6 +100,40 @@ impl Cursor {
             .all(|(shard, position)| self.positions.get(shard) >= Some(position))
     }
 
+    /// Subtracts the start time of each shard's last epoch from its sequence, which includes that
+    /// time. The difference has a shorter encoding. A second call restores the times.
+    fn toggle_relative_times(mut self) -> Self {
+        for (shard, epochs) in &mut self.epochs {
+            if let (Some(sequence), Some(last)) = (self.positions.get(shard), epochs.last_mut()) {
+                last.started_at.0 = sequence.0.cast_signed().wrapping_sub(last.started_at.0);
+            }
+        }
+        self
+    }
+
+    /// Keeps the last `max_epoch_count` epochs of each shard, and the default one if it is next.
+    fn encode_text(&self, max_epoch_count: usize) -> String {
+        let mut bytes = if self.epochs.is_empty() {
+            codec::encode_value(&(
+                FORMAT_WITH_HISTORY,
+                self.scope,
+                &self.positions,
+                &self.histories,
+            ))
+        } else {
+            let mut cursor = self.clone();
+            for epochs in cursor.epochs.values_mut() {
+                let excess_count = epochs.len().saturating_sub(max_epoch_count);
+                if epochs[..excess_count] != [Epoch::default()] {
+                    epochs.drain(..excess_count);
+                }
+            }
+            codec::encode_value(&(FORMAT_WITH_EPOCHS, cursor.toggle_relative_times()))
+        };
+        bytes.extend(compute_checksum(&bytes));
+        URL_SAFE_NO_PAD.encode(bytes)
+    }
+
     fn decode_text(text: &str) -> Option<Self> {
         let bytes = URL_SAFE_NO_PAD.decode(text.trim()).ok()?;
         let (content, checksum) = bytes.split_last_chunk()?;
@@ -109,7 +146,9 @@ impl Cursor {
                 let (scope, positions, histories) = codec::decode_value(fields).ok()?;
                 Some(Self { scope, positions, histories, epochs: BTreeMap::new() })
             }
-            (&FORMAT_WITH_EPOCHS, fields) => codec::decode_value(fields).ok(),
+            (&FORMAT_WITH_EPOCHS, fields) => {
+                codec::decode_value(fields).ok().map(Self::toggle_relative_times)
+            }
             _ => None,
         }
     }
@@ -121,23 +160,10 @@ fn compute_checksum(bytes: &[u8]) -> [u8; 4] {
 
 impl fmt::Display for Cursor {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let mut bytes = if self.epochs.is_empty() {
-            codec::encode_value(&(
-                FORMAT_WITH_HISTORY,
-                self.scope,
-                &self.positions,
-                &self.histories,
-            ))
-        } else {
-            let (mut cursor, max_count) =
-                (self.clone(), (MAX_EPOCH_COUNT / self.epochs.len()).max(1));
-            for epochs in cursor.epochs.values_mut() {
-                epochs.drain(..epochs.len().saturating_sub(max_count));
-            }
-            codec::encode_value(&(FORMAT_WITH_EPOCHS, cursor))
-        };
-        bytes.extend(compute_checksum(&bytes));
-        formatter.write_str(&URL_SAFE_NO_PAD.encode(bytes))
+        let epoch_count = self.epochs.values().map(Vec::len).max().unwrap_or(0);
+        let mut texts = (1..=epoch_count).rev().map(|count| self.encode_text(count));
+        let text = texts.find(|text| text.len() <= MAX_TEXT_LENGTH);
+        formatter.write_str(&text.unwrap_or_else(|| self.encode_text(FALLBACK_EPOCH_COUNT)))
     }
 }
 
@@ -160,6 +186,8 @@ impl FromStr for Cursor {
 
 #[cfg(test)]
 mod tests {
+    use tailfold_protocol::Timestamp;
+
     use super::*;
 
     fn create_cursor(positions: [u64; 3]) -> Cursor {
@@ -222,5 +250,49 @@ mod tests {
             assert_eq!(merged.to_string().parse(), Ok(merged));
             true
         });
+    }
+
+    fn create_rewound_cursor(shard_count: u32, rewind_count: u64) -> Cursor {
+        let mut cursor = Cursor::new("cluster", AppId(1), "");
+        let rewinds = (1..=rewind_count).map(|index| Epoch {
+            started_at: Timestamp((1 << 51) + (index << 30).cast_signed()),
+            first_sequence: OutputSequence(index * 1000),
+        });
+        let epochs: Vec<_> = [Epoch::default()].into_iter().chain(rewinds).collect();
+        let last = epochs.last().unwrap();
+        let sequence = last.first_sequence + last.started_at.get_unsigned_micros() + 5;
+        let position = OutputPosition { sequence, history: Some(BranchId::default()), epochs };
+        (0..shard_count).for_each(|shard| cursor.set_position(GroupId(shard), position.clone()));
+        cursor
+    }
+
+    #[test]
+    fn keeps_the_epochs_of_one_rewind_for_any_shard_count() {
+        for shard_count in [1, 192, 230, 264, 4096] {
+            let cursor = create_rewound_cursor(shard_count, 1);
+            assert!(cursor.to_string().parse() == Ok(cursor), "shard_count={shard_count}");
+        }
+    }
+
+    #[test]
+    fn fits_a_request_line_of_8_kib_after_rewinds() {
+        for (shard_count, rewind_count) in [(64, 7), (192, 1), (192, 7)] {
+            let length = create_rewound_cursor(shard_count, rewind_count).to_string().len();
+            assert!(length <= MAX_TEXT_LENGTH, "shard_count={shard_count} length={length}");
+        }
+    }
+
+    #[test]
+    #[should_panic(expected = "the text lost epochs")]
+    fn keeps_the_epochs_of_several_rewinds_for_many_shards() {
+        let cursor = create_rewound_cursor(192, 3);
+        assert!(cursor.to_string().parse() == Ok(cursor), "the text lost epochs");
+    }
+
+    #[test]
+    #[should_panic(expected = "release 0.3 cannot parse the format")]
+    fn has_the_format_of_the_previous_release_after_a_rewind() {
+        let bytes = URL_SAFE_NO_PAD.decode(create_rewound_cursor(1, 1).to_string()).unwrap();
+        assert_eq!(bytes[0], FORMAT_WITH_HISTORY, "release 0.3 cannot parse the format");
     }
 }

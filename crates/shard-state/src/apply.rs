@@ -226,7 +226,9 @@ impl ShardState {
                     let outputs = OutputRange { first, tail: self.next_output_sequence };
                     self.history.begin_branch(self.time, nonce, outputs);
                     self.history.record_voters(self.time, voters, outputs.tail);
-                    self.history.record_time_gap(previous_time, self.time);
+                    let horizon_start =
+                        (self.active_version >= FormatVersion::V4).then_some(self.horizon_start);
+                    self.history.record_time_gap(previous_time, self.time, horizon_start);
                     self.producers.skip_ids(self.time);
                 }
                 Command::BeginEpoch { override_count } => {

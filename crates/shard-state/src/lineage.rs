@@ -24,7 +24,7 @@ use tailfold_protocol::{
     version::FormatVersion,
 };
 
-/// A receipt is awaited for seconds, so older gaps have no use.
+/// From format version 4, older gaps are kept too until they precede the horizon.
 const MAX_TIME_GAP_COUNT: usize = 64;
 /// A position that shares none of its epochs with this history resumes at the first output.
 const MAX_POSITION_EPOCH_COUNT: usize = 8;
@@ -112,9 +112,17 @@ impl Lineage {
         }
     }
 
-    /// Records that this history has no entry between `previous_time` and `time`.
-    pub(crate) fn record_time_gap(&mut self, previous_time: Timestamp, time: Timestamp) {
-        if self.time_gaps.len() == MAX_TIME_GAP_COUNT {
+    /// Records that this history has no entry between `previous_time` and `time`. Keeps every gap
+    /// that ends after `horizon_start`, which is `None` before format version 4.
+    pub(crate) fn record_time_gap(
+        &mut self,
+        previous_time: Timestamp,
+        time: Timestamp,
+        horizon_start: Option<Timestamp>,
+    ) {
+        while self.time_gaps.len() >= MAX_TIME_GAP_COUNT
+            && horizon_start.is_none_or(|start| self.time_gaps[0].end <= start)
+        {
             self.time_gaps.pop_front();
         }
         self.time_gaps.push_back(Timestamp(previous_time.0 + 1)..time);
@@ -122,7 +130,8 @@ impl Lineage {
 
     /// Refuses the receipt of an input that a rewind has lost, because its offset can be reused.
     pub fn check_receipt(&self, offset: InputOffset, timestamp: Timestamp) -> Result<(), Error> {
-        if self.time_gaps.iter().any(|gap| gap.contains(&timestamp)) {
+        let index = self.time_gaps.partition_point(|gap| gap.end <= timestamp);
+        if self.time_gaps.get(index).is_some_and(|gap| gap.contains(&timestamp)) {
             return Err(Error::InputLost { offset, timestamp });
         }
         Ok(())
@@ -186,12 +195,14 @@ impl Lineage {
         ShardResponse::Subscription { outputs, next_sequence, history, epochs }
     }
 
-    /// Returns the dense sequence at which a subscription to `shard` starts.
+    /// Returns the dense sequence at which a subscription to `shard` starts. For a position before
+    /// the horizon, `has_expired_output` says whether the subscription has one from a public sequence on.
     pub fn resolve_start(
         &self,
         shard: GroupId,
         start: SubscriptionStart,
         OutputRange { first, tail }: OutputRange,
+        has_expired_output: impl FnOnce(OutputSequence) -> bool,
     ) -> Result<OutputSequence, Error> {
         let OutputPosition { sequence: requested, history, epochs } = match start {
             SubscriptionStart::Earliest => return Ok(first),
@@ -204,19 +215,32 @@ impl Lineage {
         });
         let epoch = self.epochs[..epoch_count].last().copied().unwrap_or_default();
         let sequence = OutputSequence(requested.0 - epoch.started_at.get_unsigned_micros());
-        if sequence < first {
-            let first = self.get_public_sequence(first).0;
-            return Err(Error::Trimmed { requested: requested.0, first });
-        }
+        let is_expired = sequence < first;
+        let is_branch_discarded = |id: &BranchId| {
+            let oldest = self.branches.first().filter(|_| is_expired);
+            oldest.is_some_and(|oldest| *id < oldest.id && sequence <= oldest.first_sequence)
+        };
         let epoch_end = self.epochs.get(epoch_count).map(|next| next.first_sequence);
         let forks = [
-            history.and_then(|id| self.find_fork(id, sequence)),
+            history
+                .filter(|id| !is_branch_discarded(id))
+                .and_then(|id| self.find_fork(id, sequence)),
             epoch_end.filter(|end| sequence > *end),
             self.find_epoch_fork(&epochs, requested),
         ];
+        // A Kafka offset has no `history`, and passes the sequences that a rewind lost.
+        let fork = forks.into_iter().flatten().min().filter(|_| !is_expired || history.is_some());
+        if is_expired
+            && has_expired_output(
+                fork.map_or(requested, |fork| self.get_public_end(fork).min(requested)),
+            )
+        {
+            let first = self.get_public_sequence(first).0;
+            return Err(Error::Trimmed { requested: requested.0, first });
+        }
         // Nothing says where the history of a position past the tail left this one.
-        match forks.into_iter().flatten().min().or((sequence > tail).then_some(first)) {
-            None => Ok(sequence),
+        match fork.or((sequence > tail).then_some(first)) {
+            None => Ok(sequence.max(first)),
             Some(fork) => Err(Error::PositionLost {
                 shard,
                 requested,
@@ -308,7 +332,8 @@ mod tests {
                 let common_count =
                     consumed.iter().zip(&outputs).take_while(|(a, b)| a == b).count();
                 let resolve = |position: OutputPosition| {
-                    lineage.resolve_start(GroupId(0), position.into(), get_range(&outputs))
+                    lineage
+                        .resolve_start(GroupId(0), position.into(), get_range(&outputs), |_| true)
                 };
                 let result = resolve(position.clone());
                 let is_intact = common_count == consumed.len();
@@ -356,7 +381,12 @@ mod tests {
                 positions.push((lineage.get_position(get_range(&outputs).tail), outputs.clone()));
                 for (position, consumed) in &positions {
                     let resolve = |position: OutputPosition| {
-                        lineage.resolve_start(GroupId(0), position.into(), get_range(&outputs))
+                        lineage.resolve_start(
+                            GroupId(0),
+                            position.into(),
+                            get_range(&outputs),
+                            |_| true,
+                        )
                     };
                     let resumed = match resolve(position.clone()) {
                         Err(Error::PositionLost { resume, .. }) => resolve(resume),
@@ -377,7 +407,7 @@ mod tests {
             abandoned.begin_epoch(Timestamp(time * 1000), 1, OutputSequence(5));
         }
         let start = abandoned.get_position(OutputSequence(5)).into();
-        let result = original.resolve_start(GroupId(0), start, get_range(&[0; 9]));
+        let result = original.resolve_start(GroupId(0), start, get_range(&[0; 9]), |_| true);
         assert!(
             matches!(result, Err(Error::PositionLost { resume, .. }) if resume.sequence.0 == 0)
         );
@@ -390,7 +420,7 @@ mod tests {
         let outputs = OutputRange { first: OutputSequence(2), tail: OutputSequence(9) };
         let resolve = |sequence| {
             let start = SubscriptionStart::At(OutputSequence(sequence));
-            lineage.resolve_start(GroupId(0), start, outputs).map(|sequence| sequence.0)
+            lineage.resolve_start(GroupId(0), start, outputs, |_| true).map(|sequence| sequence.0)
         };
         assert_eq!([5, 1005, 1009].map(resolve), [Ok(5), Ok(5), Ok(9)]);
         assert_eq!(resolve(1), Err(Error::Trimmed { requested: 1, first: 2 }));
@@ -411,6 +441,53 @@ mod tests {
         let position = lineage.get_position(OutputSequence(9));
         lineage.begin_branch(Timestamp(0), 0, get_range(9, 9));
         assert_eq!(lineage.branches.len(), 2);
-        assert!(lineage.resolve_start(GroupId(0), position.into(), get_range(9, 9)).is_ok());
+        assert!(
+            lineage.resolve_start(GroupId(0), position.into(), get_range(9, 9), |_| true).is_ok()
+        );
+    }
+
+    #[test]
+    fn refuses_a_lost_position_of_an_idle_subscription_before_the_horizon() {
+        let get_range =
+            |first, tail| OutputRange { first: OutputSequence(first), tail: OutputSequence(tail) };
+        for is_rewind_known in [true, false] {
+            let mut lineage = Lineage::default();
+            lineage.begin_branch(Timestamp(0), 0, get_range(0, 0));
+            let [intact, lost] =
+                [2, 5].map(|sequence| lineage.get_position(OutputSequence(sequence)));
+            if is_rewind_known {
+                lineage.begin_epoch(Timestamp(1000), 1, OutputSequence(2));
+            }
+            lineage.begin_branch(Timestamp(1000), 0, get_range(0, 2));
+            // The second iteration has discarded the branch of both positions.
+            for tail in [13, 14] {
+                let resolve = |position: &OutputPosition, expired_end| {
+                    let start = position.clone().into();
+                    lineage.resolve_start(GroupId(0), start, get_range(12, tail), |from| {
+                        from.0 < expired_end
+                    })
+                };
+                assert_eq!(resolve(&intact, 2), Ok(OutputSequence(12)));
+                let resume = lineage.get_position(OutputSequence(12));
+                let expected =
+                    Error::PositionLost { shard: GroupId(0), requested: lost.sequence, resume };
+                assert_eq!(resolve(&lost, 2), Err(expected));
+                assert!(matches!(resolve(&lost, 3), Err(Error::Trimmed { .. })));
+                lineage.begin_branch(Timestamp(2000), 0, get_range(12, tail));
+            }
+        }
+    }
+
+    #[test]
+    fn refuses_a_lost_receipt_until_it_precedes_the_horizon() {
+        let mut lineage = Lineage::default();
+        for time in (0..2000).step_by(10) {
+            lineage.record_time_gap(Timestamp(time), Timestamp(time + 5), Some(Timestamp(100)));
+        }
+        assert_eq!(lineage.time_gaps.len(), 190);
+        for time in 100..2000 {
+            let result = lineage.check_receipt(InputOffset(0), Timestamp(time));
+            assert_eq!(result.is_err(), (1..5).contains(&(time % 10)), "time={time}");
+        }
     }
 }

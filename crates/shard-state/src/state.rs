@@ -123,22 +123,17 @@ impl ShardState {
         start: SubscriptionStart,
     ) -> Result<OutputSequence, Error> {
         let watermarks = &self.kafka.watermarks;
-        let resolve = |start| watermarks.resolve_start((shard, &self.history, outputs), app, start);
-        let has_expired_output = |requested: u64| {
+        let has_expired_output = |from: OutputSequence| {
             let workloads =
                 self.workloads.iter_from(WorkloadIndex(0)).map(|(_, workload)| workload);
             let expired_ends = workloads
                 .filter(|workload| workload.app == app && has_prefix(&workload.key, key_prefix))
                 .map(|workload| workload.output_runs.find_end_before(outputs.first));
             (once(watermarks.get_first_in_runs().unwrap_or(outputs.tail)).chain(expired_ends))
-                .any(|end| self.history.get_public_end(end).0 > requested)
+                .any(|end| self.history.get_public_end(end) > from)
         };
-        match resolve(start) {
-            Err(Error::Trimmed { requested, .. })
-                if !key_prefix.is_empty() && !has_expired_output(requested) =>
-            {
-                resolve(SubscriptionStart::Earliest)
-            }
+        let is_refused = |from| key_prefix.is_empty() || has_expired_output(from);
+        match watermarks.resolve_start((shard, &self.history, outputs), app, start, is_refused) {
             Err(Error::PositionLost { shard, requested, resume }) => {
                 let resume = restrict_position(resume, self.active_version);
                 Err(Error::PositionLost { shard, requested, resume })

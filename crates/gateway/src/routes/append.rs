@@ -16,7 +16,7 @@ use tailfold_protocol::{
     AppId, Error, InputOffset,
     access::{Action, Scope},
     limits::MAX_RECORD_BYTES,
-    records::AppendRecord,
+    records::{AppendRecord, OutputBatch},
     text::{parse_duration, parse_time, strip_byte_order_mark},
 };
 
@@ -159,7 +159,11 @@ pub(super) async fn append_input(
     drop(body);
     // A retry returns the first response.
     let receipt = Receipt { is_duplicate: false, ..receipt };
-    create_call_response(caller, (app, &key), receipt, wait, encoding).await
+    let outputs = match wait {
+        Some(wait) => wait_for_receipt(caller, (app, &key), receipt, wait).await?,
+        None => None,
+    };
+    create_call_response(receipt, outputs, wait.is_some(), encoding)
 }
 
 /// Wait for the outputs of a saved record
@@ -183,26 +187,40 @@ pub(super) async fn wait_for_input(
     let (timestamp, wait) = (parse_time(&timestamp, None)?, parse_duration(&wait)?);
     caller.gateway.client.check_wait(wait)?;
     let receipt = Receipt { offset: InputOffset(offset), timestamp, is_duplicate: false };
-    create_call_response(caller, (app, &path.key), receipt, Some(wait), encoding).await
+    let gateway = caller.gateway.clone();
+    let outputs = wait_for_receipt(caller, (app, &path.key), receipt, wait).await?;
+    if outputs.is_some() {
+        // The shard selects outputs by offset, and checks only `timestamp` against the horizon.
+        let inputs = gateway.client.read_inputs(app, &path.key, receipt.offset, 1).await?;
+        if !inputs.iter().flatten().any(|input| input.timestamp == timestamp) {
+            let message = format!(
+                "the input at offset={offset} has another timestamp: the receipt was changed, or a \
+                 rewind removed its input"
+            );
+            return Err(Error::InvalidRequest(message).into());
+        }
+    }
+    create_call_response(receipt, outputs, true, encoding)
 }
 
-async fn create_call_response(
+async fn wait_for_receipt(
     caller: Caller,
     (app, key): (AppId, &str),
     receipt: Receipt,
-    wait: Option<Duration>,
+    wait: Duration,
+) -> Result<Option<OutputBatch>, ApiError> {
+    let outputs = caller.gateway.client.wait_for_outputs(app, key, receipt, wait);
+    let outputs = wait_until_interrupted(outputs, caller.wait_for_interruption()).await;
+    outputs.map_err(|error| ApiError::from(error).mark_saved(&receipt))
+}
+
+fn create_call_response(
+    receipt: Receipt,
+    outputs: Option<OutputBatch>,
+    has_wait: bool,
     encoding: Encoding,
 ) -> Result<Response, ApiError> {
-    let outputs = match wait {
-        Some(wait) => {
-            let outputs = caller.gateway.client.wait_for_outputs(app, key, receipt, wait);
-            wait_until_interrupted(outputs, caller.wait_for_interruption()).await
-        }
-        None => Ok(None),
-    };
-    let outputs = outputs.map_err(|error| ApiError::from(error).mark_saved(&receipt))?;
-    let status =
-        if wait.is_some() && outputs.is_none() { StatusCode::ACCEPTED } else { StatusCode::OK };
+    let status = if has_wait && outputs.is_none() { StatusCode::ACCEPTED } else { StatusCode::OK };
     let mut encoder = LineEncoder::new(encoding);
     encoder.write_call_result(None, &receipt, outputs.as_ref())?;
     let headers = [(CONTENT_TYPE, HeaderValue::from_static("application/json"))];

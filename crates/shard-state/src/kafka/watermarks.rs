@@ -92,18 +92,19 @@ impl Watermarks {
     }
 
     /// Returns the dense sequence from which a subscription to `app` reads. A position before the
-    /// horizon is refused only if an output of `app` at or after it was trimmed.
+    /// horizon is refused only if an output of `app` at or after it was trimmed, and
+    /// `has_expired_output` confirms that for the subscription's workloads.
     pub fn resolve_start(
         &self,
         (shard, lineage, outputs): (GroupId, &Lineage, OutputRange),
         app: AppId,
         start: SubscriptionStart,
+        has_expired_output: impl FnOnce(OutputSequence) -> bool,
     ) -> Result<OutputSequence, Error> {
         let trimmed_end = lineage.get_public_end(self.find_gap(app, outputs.first, outputs).start);
-        let sequence = match lineage.resolve_start(shard, start, outputs) {
-            Err(Error::Trimmed { requested, .. }) if requested >= trimmed_end.0 => outputs.first,
-            result => result?,
-        };
+        let sequence = lineage.resolve_start(shard, start, outputs, |from| {
+            from < trimmed_end && has_expired_output(from)
+        })?;
         // Other applications' outputs can be in an unreachable archive.
         Ok(self.find_gap(app, sequence, outputs).end)
     }
@@ -131,7 +132,7 @@ impl Watermarks {
                 (sequence <= shard_tail).then_some(shard_tail)
             }
             OutputTarget::Sequence(sequence) => {
-                match self.resolve_start(shard, app, SubscriptionStart::At(sequence)) {
+                match self.resolve_start(shard, app, SubscriptionStart::At(sequence), |_| true) {
                     Ok(start) => Some(lineage.get_public_sequence(start)),
                     // The sequences that a rewind lost are a gap before the next epoch.
                     Err(Error::PositionLost { resume, .. }) => {
@@ -176,7 +177,7 @@ mod tests {
                 (first.0 + 20).saturating_sub(1 << random.random_range(0..12)).min(tail.0);
             let next = (position..tail.0).find(|sequence| apps[*sequence as usize] == app);
             let start = SubscriptionStart::At(OutputSequence(position));
-            match (watermarks.resolve_start(shard, app, start), next.unwrap_or(tail.0)) {
+            match (watermarks.resolve_start(shard, app, start, |_| true), next.unwrap_or(tail.0)) {
                 (Ok(start), next) => {
                     assert!((first.0..=next).contains(&start.0), "second={second}")
                 }

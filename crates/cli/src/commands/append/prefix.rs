@@ -263,8 +263,9 @@ impl PrefixKeys {
                     let Some((workload_key, offset)) = result? else { break };
                     bail!(
                         "the input lacks the record that an earlier run with this --idempotency-prefix saved in \
-                         workload {workload_key:?} at offset {offset}: its line was removed, or its workload key was \
-                         changed; restore the earlier lines and put new ones at the end"
+                         workload {workload_key:?} at offset {offset}: another file used the same prefix, or \
+                         the record's line was removed, or its workload key was changed; concatenate all files with \
+                         this prefix, or restore the earlier lines and put new ones at the end"
                     );
                 }
             }

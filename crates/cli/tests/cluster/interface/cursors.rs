@@ -191,3 +191,15 @@ async fn a_marker_has_no_visible_record_in_fetch_version_4() {
     );
     assert_eq!(last_offset_delta, 2);
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_result_requires_the_timestamp_of_its_input() {
+    let fixture = start_single_shard().await;
+    let receipts = [fixture.append("a").await, fixture.append("b").await];
+    let [first, second] = receipts.map(|receipt| receipt["timestamp"].as_str().unwrap().to_owned());
+    let fetch_result = async |timestamp: &str| {
+        fixture.get(&format!("{WORKLOAD}/result?offset=0&timestamp={timestamp}&wait=50s")).await
+    };
+    assert!(fetch_result(&first).await.parse_json()["outputs"].is_array());
+    fetch_result(&second).await.assert_error(400, "invalid_request", "timestamp");
+}
