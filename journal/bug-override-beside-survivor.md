@@ -12,6 +12,10 @@ latest history is on another node. Among equal replicas every caller selects the
 
 **Rejected.** Overriding on the best survivor whichever node is named: the runbook's next step empties the other nodes.
 
+**What failed.** The first version compared the applied indexes of nodes before 0.4, which report no log end. A rebooted survivor has applied
+less than it holds, so a model's independent test was sent to the lagging one and lost an input. Such survivors are no longer compared.
+
 **Cost.** The command waits up to 2 s for nodes that do not answer. A survivor that the client cannot reach is not seen.
 
-**Test.** `an_override_needs_the_survivor_with_the_most_entries` in `crates/cli/tests/cluster/abandoned_histories.rs`.
+**Test.** `an_override_needs_the_survivor_with_the_most_entries` in `crates/cli/tests/cluster/abandoned_histories.rs`, and
+`names_another_survivor_only_if_every_log_end_is_known`.

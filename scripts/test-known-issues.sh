@@ -24,8 +24,7 @@ python3 -m venv "$tools"
     --constraint clients/kafka/tests/requirements.txt confluent-kafka
 
 export TAILFOLD_RELEASED_BINARY=${TAILFOLD_RELEASED_BINARY:-$target_directory/releases/tailfold-7bec3d1}
-export TAILFOLD_PREVIOUS_BINARY=${TAILFOLD_PREVIOUS_BINARY:-$target_directory/releases/tailfold-7879cd8}
-[[ -x $TAILFOLD_RELEASED_BINARY && -x $TAILFOLD_PREVIOUS_BINARY ]] || scripts/test-upgrade.sh
+[[ -x $TAILFOLD_RELEASED_BINARY ]] || scripts/test-upgrade.sh
 [[ -n "${TAILFOLD_BINARY:-}" ]] || cargo build --locked --quiet
 export TAILFOLD_BINARY=${TAILFOLD_BINARY:-$target_directory/debug/tailfold}
 WASM_RUST_PREFIX=$(scripts/build-guests.sh --print-toolchain)

@@ -3,9 +3,7 @@
 use std::{cmp::Reverse, collections::BTreeMap};
 
 use tailfold_protocol::{
-    Error, GroupId, LogIndex, NodeId, Role,
-    message::Request,
-    replication::{LogPosition, ReplicaStatus},
+    Error, GroupId, NodeId, Role, message::Request, replication::ReplicaStatus,
 };
 
 use crate::{Client, core::Recipient};
@@ -14,20 +12,15 @@ use crate::{Client, core::Recipient};
 struct ReachableReplicas(BTreeMap<GroupId, Vec<(NodeId, ReplicaStatus)>>);
 
 impl ReachableReplicas {
-    /// Returns the nodes that have the most entries of the latest history of `group`.
+    /// Returns the nodes that have the most entries of the latest history of `group`. Returns none if
+    /// a node before release 0.4 has a replica: its applied index says nothing about the end of its log.
     fn list_current_nodes(&self, group: GroupId) -> Vec<NodeId> {
         let replicas = || self.list_latest_history(group);
-        // A node of release 0.3 reports only what it has applied.
-        let has_positions = replicas().all(|(_, replica)| replica.last_position.is_some());
-        let get_progress = |replica: &ReplicaStatus| -> (Option<LogPosition>, LogIndex) {
-            if has_positions {
-                (replica.last_position, LogIndex(0))
-            } else {
-                (None, replica.applied_index)
-            }
-        };
-        let max_progress = replicas().map(|(_, replica)| get_progress(replica)).max();
-        let current = replicas().filter(|(_, replica)| Some(get_progress(replica)) == max_progress);
+        if replicas().any(|(_, replica)| replica.last_position.is_none()) {
+            return Vec::new();
+        }
+        let max_position = replicas().filter_map(|(_, replica)| replica.last_position).max();
+        let current = replicas().filter(|(_, replica)| replica.last_position == max_position);
         current.map(|(node, _)| *node).collect()
     }
 
@@ -121,5 +114,51 @@ impl Client {
             }
         }
         ReachableReplicas(groups)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use tailfold_protocol::{LogIndex, Term, replication::LogPosition};
+
+    use super::*;
+
+    /// Node N has applied less than node N - 1, and its log ends at `last_indexes[N]`.
+    fn check_last_node(last_indexes: [Option<u64>; 2]) -> Result<(), Error> {
+        let (group, term) = (GroupId(0), Term(2));
+        let replicas = (0..).zip(last_indexes).map(|(node_index, last_index)| {
+            let replica = ReplicaStatus {
+                group,
+                term,
+                leader: None,
+                voters: Vec::new(),
+                applied_index: LogIndex(5 - u64::from(node_index)),
+                unconfirmed_reason: None,
+                corruption: None,
+                decode_failure: None,
+                rejoining_voters: Vec::new(),
+                stalled_voters: Vec::new(),
+                conflict_index: None,
+                remote_file_count: 0,
+                last_position: last_index.map(|index| LogPosition { term, index: LogIndex(index) }),
+                override_count: 0,
+                has_lost_data: false,
+            };
+            (NodeId::new(Role::Log, node_index), replica)
+        });
+        let replicas = ReachableReplicas([(group, replicas.collect())].into());
+        replicas.check_sole_voter(
+            NodeId::new(Role::Log, 1),
+            group,
+            &replicas.count_current_groups(),
+        )
+    }
+
+    #[test]
+    fn names_another_survivor_only_if_every_log_end_is_known() {
+        assert!(check_last_node([Some(8), Some(7)]).is_err());
+        for last_indexes in [[Some(7), Some(8)], [None, None], [Some(7), None], [None, Some(8)]] {
+            assert_eq!(check_last_node(last_indexes), Ok(()), "{last_indexes:?}");
+        }
     }
 }
