@@ -1,9 +1,16 @@
 //! Mutates the values inside the backup's checksummed frames.
 
 use bytes::Bytes;
-use serde::{Serialize, Serializer, de::DeserializeOwned, ser::SerializeTuple};
+use serde::{
+    Serialize, Serializer,
+    de::DeserializeOwned,
+    ser::{Error, SerializeTuple},
+};
 use tailfold_fuzz::fuzz_parser;
-use tailfold_protocol::codec::{decode_prefix, encode_value};
+use tailfold_protocol::{
+    codec::{decode_prefix, encode_value},
+    version::FormatVersion,
+};
 
 use crate::{
     StampedEntry,
@@ -13,11 +20,13 @@ use crate::{
     object::{encode_frame, take_last_frame},
 };
 
-/// Is encoded as its bytes, without a length.
+/// Is encoded as its bytes, without a length. They are in the latest version, as the samples are.
 struct RawValue<'a>(&'a [u8]);
 
 impl Serialize for RawValue<'_> {
     fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        // This fails in an older version, which the frame would otherwise state.
+        serde_json::to_value(FormatVersion::LATEST).map_err(S::Error::custom)?;
         let mut tuple = serializer.serialize_tuple(self.0.len())?;
         self.0.iter().try_for_each(|byte| tuple.serialize_element(byte))?;
         tuple.end()
