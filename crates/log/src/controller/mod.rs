@@ -66,7 +66,8 @@ impl Controller {
             }
             let is_dead = now.duration_since(*last_contact) >= lane.get_config().dead_node_timeout;
             let condition = match health {
-                _ if is_dead || info.is_draining => NodeCondition::Leaving,
+                _ if is_dead => NodeCondition::Dead,
+                _ if info.is_draining => NodeCondition::Leaving,
                 None => NodeCondition::Impaired,
                 Some(health) if health.is_stopping => NodeCondition::Impaired,
                 Some(health) if health.is_disk_full => NodeCondition::DiskFull,

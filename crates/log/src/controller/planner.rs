@@ -32,8 +32,10 @@ pub enum NodeCondition {
     Impaired,
     /// It receives no replicas. While such a node exists, balancing only moves replicas off one.
     DiskFull,
-    /// Draining or dead.
+    /// Draining, and not dead.
     Leaving,
+    /// Silent for `dead_node_timeout`. It is leaving too.
+    Dead,
 }
 
 pub struct Observation<'a> {
@@ -130,10 +132,26 @@ impl<'a> Planner<'a> {
     }
 
     fn is_leaving(&self, node: NodeId) -> bool {
-        self.observation
-            .conditions
-            .get(&node)
-            .is_none_or(|condition| *condition == NodeCondition::Leaving)
+        self.observation.conditions.get(&node).is_none_or(|condition| {
+            matches!(condition, NodeCondition::Leaving | NodeCondition::Dead)
+        })
+    }
+
+    fn is_draining(&self, node: NodeId) -> bool {
+        self.observation.map.nodes.get(&node).is_none_or(|info| info.is_draining)
+    }
+
+    /// Returns a dead node that an operator has drained and replaced, if another dead node took the
+    /// replacement. A group of more than three tolerates no fewer failures without that voter.
+    fn find_unreplaceable_node(&self, replicas: &[NodeId]) -> Option<NodeId> {
+        let Observation { map, conditions, .. } = self.observation;
+        let active_count = conditions.keys().filter(|node| !self.is_draining(**node)).count();
+        let may_shrink = replicas.len() > 3 && active_count >= map.replica_count.into();
+        replicas.iter().copied().find(|node| {
+            may_shrink
+                && self.is_draining(*node)
+                && conditions.get(node) == Some(&NodeCondition::Dead)
+        })
     }
 
     /// Returns how many of `replicas`, other than `node` and `excluded`, share the zone of `node`.
@@ -161,7 +179,10 @@ impl<'a> Planner<'a> {
         let replica_count = usize::from(self.observation.map.replica_count).max(1);
         let repair_group = |group: &Group<'_>| {
             let mut replicas = group.replicas.to_vec();
-            let leaving = replicas.iter().position(|node| self.is_leaving(*node));
+            // An operator waits for a draining node.
+            let leaving = (0..replicas.len())
+                .filter(|index| self.is_leaving(replicas[*index]))
+                .min_by_key(|index| !self.is_draining(replicas[*index]));
             // A move that is under way may be redirected at any time.
             if !group.is_moving && moving_count >= MAX_REPAIR_MOVES {
                 return None;
@@ -177,6 +198,8 @@ impl<'a> Planner<'a> {
                     None if replicas.len() < replica_count => replicas.push(target),
                     None => return None,
                 }
+            } else if let Some(dead) = self.find_unreplaceable_node(&replicas) {
+                replicas.retain(|node| *node != dead);
             } else {
                 // Without a spare node, a leaving node at least gives up its leadership.
                 let staying = replicas.iter().position(|node| !self.is_leaving(*node))?;

@@ -214,3 +214,29 @@ fn moves_replicas_for_a_sustained_load_but_not_for_a_burst() {
     assert!(cluster.count_replicas(busy_node_index) < initial_count / 2);
     cluster.assert_shape(3, 3);
 }
+
+#[test]
+fn empties_a_drained_dead_node_beside_another_dead_node() {
+    for (drained_index, is_drained_first) in [(2, true), (3, true), (2, false), (3, false)] {
+        let mut cluster = Cluster::new(5);
+        cluster.map.replica_count = 5;
+        cluster.plan_until_stable();
+        [2, 3].into_iter().for_each(|index| cluster.set_condition(index, NodeCondition::Dead));
+        if !is_drained_first {
+            cluster.add_node(5);
+            cluster.plan_until_stable();
+        }
+        cluster.map.nodes.get_mut(&create_node_id(drained_index)).unwrap().is_draining = true;
+        cluster.plan_until_stable();
+        if is_drained_first {
+            assert_eq!(cluster.count_replicas(drained_index), 24);
+            cluster.add_node(5);
+            cluster.plan_until_stable();
+        }
+        assert_eq!([drained_index, 5].map(|index| cluster.count_replicas(index)), [0, 24]);
+
+        cluster.add_node(6);
+        cluster.plan_until_stable();
+        assert_eq!([0, 1, 4, 5, 6].map(|index| cluster.count_replicas(index)), [24; 5]);
+    }
+}
