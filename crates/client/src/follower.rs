@@ -64,23 +64,33 @@ impl OutputFollower {
             let Self { client, app, key, next_offset, .. } = &*self;
             let outputs =
                 client.read_outputs(*app, key, *next_offset, u32::MAX, FOLLOW_WAIT).await?;
-            if self.verified_route_count.unwrap_or(route_count) != self.count_route_changes() {
-                self.verify_previous_output().await?;
-            }
-            self.verified_route_count = Some(route_count);
-            if let Some(last) = outputs.iter().last().transpose()? {
-                (self.next_offset, self.last_output) =
-                    (last.offset + 1, Some(Fingerprint::new(last)));
+            self.accept_page(&outputs, route_count).await?;
+            if outputs.iter().next().is_some() {
                 return Ok(outputs);
             }
         }
     }
 
-    fn count_route_changes(&self) -> u64 {
+    /// Continues after `page`, which the caller has read from the follower's next offset. `route_count`
+    /// is [`Self::count_route_changes`] before that request. Fails like [`Self::next_batch`].
+    pub async fn accept_page(&mut self, page: &OutputBatch, route_count: u64) -> Result<(), Error> {
+        if self.verified_route_count.unwrap_or(route_count) != self.count_route_changes() {
+            self.verify_previous_output().await?;
+        }
+        self.verified_route_count = Some(route_count);
+        if let Some(last) = page.iter().last().transpose()? {
+            (self.next_offset, self.last_output) = (last.offset + 1, Some(Fingerprint::new(last)));
+        }
+        Ok(())
+    }
+
+    /// Returns a count that changes with every rewind of the workload's shard, and with other events.
+    pub fn count_route_changes(&self) -> u64 {
         self.client.get_driver(self.client.locate_shard(self.app, &self.key)).count_route_changes()
     }
 
-    async fn verify_previous_output(&self) -> Result<(), Error> {
+    /// Fails with [`Error::OutputLost`] if a rewind has removed the previous output.
+    pub async fn verify_previous_output(&self) -> Result<(), Error> {
         if let Some(expected) = self.last_output
             && let Some(actual) = self.fetch_previous_output().await?
             && !actual.is_some_and(|actual| actual.matches(expected))

@@ -8,7 +8,7 @@ use std::{
 };
 
 use anyhow::{bail, ensure};
-use tailfold_client::Client;
+use tailfold_client::{Client, OutputFollower};
 use tailfold_protocol::{
     AppId, Error, InputOffset, OutputOffset,
     origin::InputOrigin,
@@ -62,6 +62,8 @@ struct LogReader<'a> {
 /// A request that has been sent. Its response can cover only a prefix of `offsets`.
 struct PendingPage {
     offsets: Range<u64>,
+    /// [`OutputFollower::count_route_changes`] before the request.
+    route_count: u64,
     response: Pin<Box<dyn Future<Output = Result<ShardResponse, Error>>>>,
 }
 
@@ -86,8 +88,24 @@ pub async fn run_command(arguments: Arguments) -> anyhow::Result<()> {
         tail
     });
     let mut printer = arguments.printer.create_printer();
-    reader.print_records(&mut printer, start..end.min(tail)).await?;
-    reader.follow_outputs(&mut printer, start.max(tail)..end).await
+    let mut follower = client.follow_outputs(app, &arguments.key, OutputOffset(start));
+    reader.print_records(&mut printer, &mut follower, start..end.min(tail)).await?;
+    follow_outputs(&mut printer, &mut follower, start.max(tail)..end).await
+}
+
+/// Prints the outputs at `offsets` as they commit.
+async fn follow_outputs(
+    printer: &mut RecordPrinter,
+    follower: &mut OutputFollower,
+    mut offsets: Range<u64>,
+) -> anyhow::Result<()> {
+    while !offsets.is_empty() {
+        for (output, _) in follower.next_batch().await?.iter().zip(&mut offsets) {
+            printer.write_output(&output?);
+        }
+        printer.flush_lines()?;
+    }
+    Ok(())
 }
 
 impl LogReader<'_> {
@@ -95,6 +113,7 @@ impl LogReader<'_> {
     async fn print_records(
         &self,
         printer: &mut RecordPrinter,
+        follower: &mut OutputFollower,
         offsets: Range<u64>,
     ) -> anyhow::Result<()> {
         let total_count =
@@ -117,47 +136,52 @@ impl LogReader<'_> {
         loop {
             while pages.len() < PREFETCH_PAGE_COUNT && !unrequested.is_empty() {
                 let page_end = unrequested.end.min(unrequested.start + page_record_count);
-                pages.push_back(self.request_page(unrequested.start..page_end));
+                pages.push_back(self.request_page(follower, unrequested.start..page_end));
                 unrequested.start = page_end;
             }
-            let Some(PendingPage { offsets, response }) = pages.pop_front() else { return Ok(()) };
-            let (record_count, size_bytes) = write_page(printer, response.await?, &origins)?;
+            let Some(PendingPage { offsets, route_count, response }) = pages.pop_front() else {
+                return Ok(());
+            };
+            let page = response.await?;
+            if let ShardResponse::Outputs(outputs) = &page {
+                follower.accept_page(outputs, route_count).await?;
+                // A prefetched page can be from an earlier history than the page before it.
+                if route_count != follower.count_route_changes() {
+                    follower.verify_previous_output().await?;
+                }
+            }
+            let (record_count, size_bytes) = write_page(printer, page, &origins)?;
+            ensure!(
+                record_count > 0,
+                "a rewind has removed the records from offset {} on; read them again",
+                offsets.start
+            );
             printer.flush_lines()?;
             if offsets.start + record_count < offsets.end {
-                pages.push_front(self.request_page(offsets.start + record_count..offsets.end));
+                pages.push_front(
+                    self.request_page(follower, offsets.start + record_count..offsets.end),
+                );
             }
             page_record_count = (TARGET_PAGE_BYTES * record_count / size_bytes.max(1)).max(1);
             progress.iter().for_each(|progress| progress.inc(record_count));
         }
     }
 
-    /// Prints the outputs at `offsets` as they commit.
-    async fn follow_outputs(
-        &self,
-        printer: &mut RecordPrinter,
-        mut offsets: Range<u64>,
-    ) -> anyhow::Result<()> {
-        let from = OutputOffset(offsets.start);
-        let mut follower = self.client.follow_outputs(self.app, &self.arguments.key, from);
-        while !offsets.is_empty() {
-            for (output, _) in follower.next_batch().await?.iter().zip(&mut offsets) {
-                printer.write_output(&output?);
-            }
-            printer.flush_lines()?;
-        }
-        Ok(())
+    fn request_page(&self, follower: &OutputFollower, offsets: Range<u64>) -> PendingPage {
+        let route_count = follower.count_route_changes();
+        let query = self.build_query(&offsets);
+        let response = self.client.read_workload(self.app, &self.arguments.key, query);
+        PendingPage { offsets, route_count, response: Box::pin(response) }
     }
 
-    fn request_page(&self, offsets: Range<u64>) -> PendingPage {
+    fn build_query(&self, offsets: &Range<u64>) -> WorkloadQuery {
         let from = offsets.start;
         let limit = (offsets.end - offsets.start).try_into().unwrap_or(u32::MAX);
-        let query = if self.arguments.inputs {
+        if self.arguments.inputs {
             WorkloadQuery::Inputs { from: InputOffset(from), limit }
         } else {
             WorkloadQuery::Outputs { from: OutputOffset(from), limit, wait: Duration::ZERO }
-        };
-        let response = self.client.read_workload(self.app, &self.arguments.key, query);
-        PendingPage { offsets, response: Box::pin(response) }
+        }
     }
 
     /// Returns an offset inside the audit horizon.
@@ -167,7 +191,8 @@ impl LogReader<'_> {
             |from| self.client.find_first_unexpired(self.app, &self.arguments.key, log, from);
         let Some(text) = &self.arguments.from else {
             let start = find_first(0).await?;
-            return match self.request_page(start..start + 1).response.await {
+            let query = self.build_query(&(start..start + 1));
+            return match self.client.read_workload(self.app, &self.arguments.key, query).await {
                 Err(Error::Trimmed { first, .. }) => Ok(first),
                 result => Ok(result.map(|_| start)?),
             };

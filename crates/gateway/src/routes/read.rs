@@ -89,6 +89,8 @@ pub(super) async fn read_outputs(
     let app = caller.authorize_workload(Action::ReadOutputs, &path).await?;
     let client = &caller.gateway.client;
     let (from, limit) = (OutputOffset(parameters.from), parameters.get_page_limit());
+    let mut follower = client.follow_outputs(app, &path.key, from);
+    let route_count = follower.count_route_changes();
     // A stream also starts with a page, so that a refusal has its status code.
     let outputs = client.read_outputs(app, &path.key, from, limit, Duration::ZERO).await?;
     let ReadParameters { encoding, limit, .. } = parameters;
@@ -97,7 +99,9 @@ pub(super) async fn read_outputs(
     if !parameters.follow {
         return Ok(create_lines_response(lines));
     }
-    let follower = client.follow_outputs(app, &path.key, from + line_count);
+    if line_count > 0 {
+        follower.accept_page(&outputs, route_count).await?;
+    }
     let later_lines = stream::try_unfold(
         (follower, limit - line_count),
         move |(mut follower, limit)| async move {
