@@ -7,7 +7,7 @@ use tailfold_protocol::{
     deployment::Deployment,
     fault::FaultKind,
     limits::MAX_KEY_BYTES,
-    metadata::{Change, ExpectedState},
+    metadata::{Change, ExpectedState, LostDirective},
     pause::{Directive, DirectiveAction},
     release::{Canary, ReleaseOptions, Releases, measure_deployment, measure_names},
     version::{FormatVersion, since_v2},
@@ -276,6 +276,25 @@ impl Applications {
                 format!("resumed {workloads} and skipped each input that caused a pause")
             }
         })
+    }
+
+    /// Pauses or resumes the whole application if `lost` is its latest directive and left it in the other
+    /// state. The id is kept, so that the shards which have applied `lost` skip it.
+    pub(crate) fn restore_directive(
+        &mut self,
+        map: &mut ClusterMap,
+        LostDirective { app, id, is_paused }: LostDirective,
+    ) -> Option<String> {
+        let application = map.applications.get(app.0 as usize)?;
+        let issued = self.directives.get(app.0 as usize).into_iter().flatten();
+        let last = issued.map(|issued| &issued.directive).rfind(|last| last.key.is_none());
+        let was_paused = last.is_some_and(|last| last.action == DirectiveAction::Pause);
+        if id <= application.latest_directive || is_paused == was_paused {
+            return None;
+        }
+        let action = if is_paused { DirectiveAction::Pause } else { DirectiveAction::Resume };
+        let (name, time) = (application.name.clone(), Timestamp(id.0 as i64));
+        self.add_directive(map, &name, &Directive { key: None, action }, time).ok()
     }
 
     /// A recovery keeps the name and the id of an application whose deployments it has lost.

@@ -114,18 +114,19 @@ impl Metadata {
             tailfold_module::verify_deployment(module, limits)
                 .map_err(|error| Error::InvalidRequest(error.to_string()))?;
         }
+        if self.propose_recovery(context) || self.has_unapplied_recovery {
+            return Err(Error::Unavailable("the metadata group is recovering".into()));
+        }
         if let Some(metadata) = &self.state.metadata
             && self.state.find_known_result(change_id).is_none()
         {
+            recovery::check_shard_reports(&metadata.map, &change)?;
             metadata.applications.check_proposal(&metadata.map, &change)?;
             if let Change::Promote { app, allows_state_change: true } = &change
                 && context.network.get_wire_version(session.connection) < FormatVersion::V4
             {
                 metadata.applications.check_older_promotion(&metadata.map, app)?;
             }
-        }
-        if self.propose_recovery(context) {
-            return Err(Error::Unavailable("the metadata group is recovering".into()));
         }
         let time = get_proposal_time(context)
             .ok_or_else(|| Error::Unavailable("the metadata leader is not ready".into()))?;
@@ -269,7 +270,9 @@ fn authorize_request(
                         "only log nodes activate a format version".into(),
                     ));
                 }
-                Change::RecordRecovery { .. } | Change::RestoreDeployment { .. } => {
+                Change::RecordRecovery { .. }
+                | Change::RestoreDeployment { .. }
+                | Change::CompleteShardReport { .. } => {
                     if peer.role != Role::Log {
                         return Err(Error::PermissionDenied(
                             "only log nodes recover a group".into(),

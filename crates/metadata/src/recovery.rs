@@ -2,18 +2,18 @@
 //!
 //! Log nodes and gateways cache the map, so one of them can know changes that the group has lost.
 //! The leader adopts such a map, which keeps revocations in force and application ids unique. A map
-//! holds no modules; the shards return those with [`Change::RestoreDeployment`].
-//!
-//! [`Change::RestoreDeployment`]: tailfold_protocol::metadata::Change::RestoreDeployment
+//! holds no modules; the shards return those with [`Change::RestoreDeployment`], and their pauses with
+//! [`Change::CompleteShardReport`].
 
 use std::{sync::Arc, time::Duration};
 
 use serde::{Deserialize, Serialize};
 use tailfold_protocol::{
-    AppId, GroupId, Timestamp,
+    AppId, Error, GroupId, Timestamp,
     cluster::{Application, ClusterMap},
     codec::encode_stored,
     deployment::Deployment,
+    metadata::{Change, LostDirective},
     version::FormatVersion,
 };
 use tailfold_service::Context;
@@ -88,6 +88,7 @@ impl MetadataState {
             map.version = cached.version.max(self.map.version);
             map.active_version = cached.active_version.max(self.map.active_version);
             map.override_count += u32::from(is_overridden);
+            map.unreported_shards = map.list_shards().collect();
         }
         self.replace_map(map, time);
         Some(description)
@@ -100,10 +101,12 @@ impl MetadataState {
         deployment: &Deployment,
     ) -> String {
         let index = app.0 as usize;
-        if index == map.applications.len() {
+        // A shard has no deployment of an application that an earlier recovery lost whole.
+        let may_skip_ids = map.active_version >= FormatVersion::V4;
+        while index == map.applications.len() || (may_skip_ids && index > map.applications.len()) {
             // No surviving map has the name, and no other application may take the id.
-            map.applications
-                .push(Application { name: format!("recovered-{app}"), ..Default::default() });
+            let name = format!("recovered-{}", map.applications.len());
+            map.applications.push(Application { name, ..Default::default() });
             self.applications.reconcile_map(map);
         }
         let is_next =
@@ -114,6 +117,47 @@ impl MetadataState {
         let name = application.name.clone();
         self.applications.add_deployment(map, app, deployment.clone());
         format!("restored deployment {} of {name} from a shard", deployment.id)
+    }
+
+    pub(crate) fn complete_shard_report(
+        &mut self,
+        map: &mut ClusterMap,
+        shard: GroupId,
+        recovered_at: Timestamp,
+        lost_directives: &[LostDirective],
+    ) -> String {
+        let mut description = format!("compared the deployments and pauses with shard {shard}");
+        if map.recoveries.get(&GroupId::METADATA) != Some(&recovered_at) {
+            return description;
+        }
+        for lost in lost_directives {
+            if let Some(restored) = self.applications.restore_directive(map, *lost) {
+                description += &format!("; {restored}");
+                // A shard that agreed with the previous state can have a later directive.
+                map.unreported_shards = map.list_shards().collect();
+            }
+        }
+        map.unreported_shards.remove(&shard);
+        description
+    }
+}
+
+/// Refuses a change that would hide a lost one which a shard has yet to return: a release would reuse
+/// its id, and a workload's directive would replace the shard's last one. A directive for a whole
+/// application brings every shard to the same state.
+pub(crate) fn check_shard_reports(map: &ClusterMap, change: &Change) -> Result<(), Error> {
+    let needs_reports = match change {
+        Change::Deploy { .. } | Change::Promote { .. } | Change::Rollback { .. } => true,
+        Change::IssueDirective { directive, .. } => directive.key.is_some(),
+        _ => false,
+    };
+    match map.unreported_shards.first() {
+        Some(shard) if needs_reports => Err(Error::Unavailable(format!(
+            "the metadata group was recovered, and shard {shard} has not yet returned its deployments \
+             and pauses: unreported_shard_count={}",
+            map.unreported_shards.len()
+        ))),
+        _ => Ok(()),
     }
 }
 

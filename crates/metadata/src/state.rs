@@ -71,6 +71,15 @@ impl MetadataState {
             }
             Change::CompleteRedrive { .. } => return Ok(None),
             Change::RegisterNode { node, info } => register_node(&mut map, *node, info)?,
+            Change::AddNode { node, info } => {
+                if map.nodes.contains_key(node)
+                    || map.removed_nodes.contains(node)
+                    || map.nodes.values().any(|other| other.address == info.address)
+                {
+                    return Ok(None);
+                }
+                register_node(&mut map, *node, info)?
+            }
             Change::SetDraining { node, is_draining } => {
                 let info = map.nodes.get_mut(node).ok_or_else(|| build_not_found_error(*node))?;
                 info.is_draining = *is_draining;
@@ -108,6 +117,9 @@ impl MetadataState {
             }
             Change::RestoreDeployment { app, deployment, .. } => {
                 self.restore_deployment(&mut map, *app, deployment)
+            }
+            Change::CompleteShardReport { shard, recovered_at, lost_directives } => {
+                self.complete_shard_report(&mut map, *shard, *recovered_at, lost_directives)
             }
         };
         if map == *self.map {

@@ -54,6 +54,10 @@ pub struct ClusterMap {
     /// Increases each time that an operator overrides the membership of the metadata group.
     #[serde(default, with = "crate::version::since_v4")]
     pub override_count: u32,
+    /// The shards that can still have deployments or directives which the metadata group lost in its
+    /// latest recovery.
+    #[serde(default, with = "crate::version::since_v4")]
+    pub unreported_shards: BTreeSet<GroupId>,
 }
 
 /// Orders the maps of one cluster. A history that the cluster has left can continue on nodes that are
@@ -155,6 +159,7 @@ impl ClusterMap {
             origin_cluster_id: None,
             restore_pause: None,
             override_count: 0,
+            unreported_shards: BTreeSet::new(),
         }
     }
 

@@ -164,6 +164,27 @@ pub enum Change {
         is_dismissal: bool,
         summary: RedriveSummary,
     },
+    /// From a shard's leader: it has returned every deployment that the recovery of the metadata group
+    /// at `recovered_at` has lost.
+    CompleteShardReport {
+        shard: GroupId,
+        recovered_at: Timestamp,
+        lost_directives: Vec<LostDirective>,
+    },
+    /// Like `RegisterNode`, and has no effect if a node has or had the id, or has the address.
+    AddNode {
+        node: NodeId,
+        info: NodeInfo,
+    },
+}
+
+/// An application's last directive in a shard, which a rewind of the metadata group has lost.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct LostDirective {
+    pub app: AppId,
+    pub id: DirectiveId,
+    /// Whether the whole application is paused after it.
+    pub is_paused: bool,
 }
 
 impl Change {

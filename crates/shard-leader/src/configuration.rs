@@ -18,7 +18,10 @@ use tailfold_service::Context;
 use tailfold_shard_state::{Command, Directory, ShardState};
 use tailfold_storage::GroupStore;
 
-use crate::{proposals::Proposals, recovery_report::RecoveryReport};
+use crate::{
+    proposals::Proposals,
+    recovery_report::{RecoveryReport, find_pending_recovery},
+};
 
 const FETCH_TIMEOUT: Duration = Duration::from_secs(2);
 const REPORT_INTERVAL: Duration = Duration::from_millis(200);
@@ -99,7 +102,12 @@ impl ConfigurationSync {
             self.replicate_slowdown(context, state, proposals);
         }
         let known_version = state.retention_map_version.max(self.proposed_retention_version);
-        if map.retention != state.retention && map.version > known_version {
+        // A report follows a command from a map after the recovery, whose version is at least that time.
+        // The commit of that command shows that this leader is current and has no update in flight.
+        let report_version =
+            find_pending_recovery(context.group, map).map_or(0, |time| time.get_unsigned_micros());
+        let has_change = map.retention != state.retention || known_version < report_version;
+        if has_change && map.version > known_version {
             self.proposed_retention_version = map.version;
             let (map_version, retention) = (map.version, map.retention);
             proposals.push_command(Command::SetRetention { map_version, retention });
@@ -124,7 +132,7 @@ impl ConfigurationSync {
             proposals.push_command(Command::ReviewPauses { app });
         }
         let versions = (map.version, state.history.get_rewind_time());
-        if self.synchronized_versions == versions {
+        if self.synchronized_versions == versions || state.retention_map_version < report_version {
             return None;
         }
         if let Some(report) = RecoveryReport::find_unreported(context.group, state, map) {

@@ -5,7 +5,7 @@ use tailfold_protocol::{
     cluster::ClusterMap,
     codec::encode_value,
     deployment::Deployment,
-    metadata::{Change, MetadataRequest},
+    metadata::{Change, LostDirective, MetadataRequest},
 };
 use tailfold_shard_state::ShardState;
 use tailfold_storage::{GroupStore, Query, ReadResult};
@@ -16,6 +16,14 @@ pub enum RecoveryReport<'a> {
     Epoch(GroupId, Timestamp),
     /// A deployment that the metadata group has lost.
     Deployment(AppId, &'a Deployment),
+    /// The last report after the metadata group's recovery at the time.
+    Completion(GroupId, Timestamp, Vec<LostDirective>),
+}
+
+/// Returns the time of the metadata group's recovery, if that waits for the reports of `shard`.
+pub fn find_pending_recovery(shard: GroupId, map: &ClusterMap) -> Option<Timestamp> {
+    let recovered_at = map.recoveries.get(&GroupId::METADATA).copied();
+    recovered_at.filter(|_| map.unreported_shards.contains(&shard))
 }
 
 impl<'a> RecoveryReport<'a> {
@@ -30,9 +38,25 @@ impl<'a> RecoveryReport<'a> {
             return Some(Self::Epoch(shard, rewind_time?));
         }
         map.recoveries.get(&GroupId::METADATA)?;
-        (0..state.deployments.len() as u32).map(AppId).find_map(|app| {
+        let apps = (0..state.deployments.len() as u32).map(AppId);
+        let deployment = apps.clone().find_map(|app| {
             let known = map.applications.get(app.0 as usize).map(|app| app.latest_deployment);
             Some(Self::Deployment(app, state.get_deployment(app, known.unwrap_or_default() + 1)?))
+        });
+        let find_lost_directive =
+            |app: AppId| {
+                let id = state.get_latest_directive(app);
+                (id > map.applications.get(app.0 as usize)?.latest_directive).then(|| {
+                    LostDirective { app, id, is_paused: state.describe_application(app).is_paused }
+                })
+            };
+        deployment.or_else(|| {
+            let recovered_at = find_pending_recovery(shard, map)?;
+            Some(Self::Completion(
+                shard,
+                recovered_at,
+                apps.filter_map(find_lost_directive).collect(),
+            ))
         })
     }
 
@@ -44,6 +68,9 @@ impl<'a> RecoveryReport<'a> {
     ) -> Result<MetadataRequest, Error> {
         let change = match self {
             Self::Epoch(shard, time) => Change::RecordRecovery { shard, time },
+            Self::Completion(shard, recovered_at, lost_directives) => {
+                Change::CompleteShardReport { shard, recovered_at, lost_directives }
+            }
             Self::Deployment(app, deployment) => {
                 let digest = deployment.module_hash;
                 let ReadResult::Bytes(Some(module)) =
