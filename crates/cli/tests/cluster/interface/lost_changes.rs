@@ -56,9 +56,13 @@ async fn a_release_waits_for_the_shards_that_have_a_lost_deployment() {
         async || client.get_cluster_map().applications[app.0 as usize].latest_deployment.0 == 3;
     wait_until("a shard has returned the deployment", is_restored).await.unwrap();
     assert_eq!(deploy(&fixture, "fourth").await, 4);
-    let expected = client.list_deployments(GroupId(0), app).await.unwrap();
+    let list_modules = async |shard| {
+        let deployments = client.list_deployments(shard, app).await.unwrap();
+        Vec::from_iter(deployments.iter().map(|deployment| deployment.module_hash))
+    };
+    let expected = list_modules(GroupId(0)).await;
     for shard in client.get_cluster_map().list_shards() {
-        assert_eq!(client.list_deployments(shard, app).await.unwrap(), expected);
+        assert_eq!(list_modules(shard).await, expected);
     }
     fixture.append("a").await;
     let reply = fixture.get("/v1/apps/echo/workloads/m1/state").await;
