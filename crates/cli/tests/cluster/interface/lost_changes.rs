@@ -42,7 +42,7 @@ async fn a_release_waits_for_the_shards_that_have_a_lost_deployment() {
         let module = ECHO_MODULE.replace(r#"\"count"#, &format!(r#"\"{field}"#));
         fixture.send("PUT /v1/apps/echo", module).await.parse_json()["deployment"].take()
     };
-    assert_eq!(deploy(&fixture, "second").await, 2);
+    assert_eq!(deploy(&fixture, "other").await, 2);
     stop_last_log_node(&mut fixture).await;
     assert_eq!(deploy(&fixture, "third").await, 3);
 
@@ -55,7 +55,7 @@ async fn a_release_waits_for_the_shards_that_have_a_lost_deployment() {
     let is_restored =
         async || client.get_cluster_map().applications[app.0 as usize].latest_deployment.0 == 3;
     wait_until("a shard has returned the deployment", is_restored).await.unwrap();
-    assert_eq!(deploy(&fixture, "fourth").await, 4);
+    assert_eq!(deploy(&fixture, "later").await, 4);
     let list_modules = async |shard| {
         let deployments = client.list_deployments(shard, app).await.unwrap();
         Vec::from_iter(deployments.iter().map(|deployment| deployment.module_hash))
@@ -66,7 +66,7 @@ async fn a_release_waits_for_the_shards_that_have_a_lost_deployment() {
     }
     fixture.append("a").await;
     let reply = fixture.get("/v1/apps/echo/workloads/m1/state").await;
-    assert_eq!(reply.parse_json()["state"], json!({"fourth": 1}));
+    assert_eq!(reply.parse_json()["state"], json!({"later": 1}));
 }
 
 #[tokio::test]
