@@ -143,15 +143,16 @@ impl RaftNode {
         self.log.advance_applied_index(index);
     }
 
-    /// Drops entries up to `checkpoint_index` from memory. Keeps `min_bytes` of them, and up to
-    /// `max_bytes` while a follower lacks them.
+    /// Drops entries up to `checkpoint_index` from memory. Stops at the first one from which those
+    /// take at most `get_limit_bytes` of its index.
     ///
     /// Entries after `checkpoint_index` always stay. A follower that lacked them would need a new
     /// checkpoint, and committing its seal entry can require that same follower.
-    pub fn compact_log(&mut self, checkpoint_index: LogIndex, min_bytes: u64, max_bytes: u64) {
-        let matched_indexes = self.list_followers().map(|follower| follower.matched_index);
-        let needed_after = matched_indexes.min().unwrap_or(LogIndex(u64::MAX));
-        let get_limit_bytes = |index| if index > needed_after { max_bytes } else { min_bytes };
+    pub fn compact_log(
+        &mut self,
+        checkpoint_index: LogIndex,
+        get_limit_bytes: impl Fn(LogIndex) -> u64,
+    ) {
         self.log.compact(checkpoint_index, get_limit_bytes);
     }
 

@@ -24,7 +24,6 @@ use self::{
 };
 use crate::{
     check::{Violation, ensure},
-    profile::SHORT_LOG_TAIL_BYTES,
     simulation::{MAX_STALL, OBSERVER, Simulation},
     traffic::Traffic,
     world::{Bucket, Objects, ProcessConfig, Scheduler, World},
@@ -266,11 +265,6 @@ impl Simulation {
             let duration = self.world.scheduler.draw_duration(POLL_INTERVAL, MAX_STALL);
             self.run_for(duration)?;
             self.start_node(node)?;
-            // A replica catches up under load only if the leader may keep the entries of one transfer.
-            if self.world.config.replication.max_log_tail_bytes == Some(SHORT_LOG_TAIL_BYTES) {
-                self.run_for(MAX_STALL / 5)?;
-                self.traffic.next_operation_at = None;
-            }
         }
         self.require_convergence()
     }

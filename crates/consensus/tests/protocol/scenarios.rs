@@ -53,7 +53,7 @@ fn find_method(name: &str) -> Option<fn(&mut RaftNode)> {
     Some(match name {
         "campaign" => RaftNode::campaign,
         "heartbeat" => RaftNode::request_heartbeats,
-        "compact" => |raft| raft.compact_log(raft.get_applied_index(), 0, 0),
+        "compact" => |raft| raft.compact_log(raft.get_applied_index(), |_| 0),
         "stop" => RaftNode::begin_stop,
         "issue_token" => issue_stop_token,
         "force_confirm" => RaftNode::force_confirmation,

@@ -35,7 +35,8 @@ pub struct ReplicationConfig {
     pub min_log_tail_bytes: u64,
     /// The entries before its checkpoint that a leader keeps for a lagging follower. A follower
     /// that is further behind fetches the checkpoint. By default the leaders share a quarter of the
-    /// memory budget.
+    /// memory budget. The entries after a checkpoint that a follower fetches can exceed this limit,
+    /// within that quarter.
     pub max_log_tail_bytes: Option<u64>,
     /// A leader accepts no proposal while this much is unapplied.
     pub max_unapplied_bytes: u64,

@@ -38,6 +38,8 @@ pub struct NodeState {
     pub wal: Wal,
     pub time_floor: TimeFloor,
     pub input_rate: tailfold_health::NodeInputRate,
+    /// The size of the entries before their checkpoints that all replicas keep in memory.
+    pub log_tail_bytes: AtomicU64,
     map: Mutex<Arc<ClusterMap>>,
     map_version: AtomicU64,
     stored_application_count: AtomicUsize,
@@ -67,6 +69,7 @@ impl NodeState {
             wal,
             time_floor: TimeFloor::default(),
             input_rate: Default::default(),
+            log_tail_bytes: AtomicU64::new(0),
             map: Mutex::new(config.initial_map.clone()),
             map_version: AtomicU64::new(config.initial_map.version),
             stored_application_count: AtomicUsize::new(0),
@@ -153,9 +156,18 @@ impl NodeState {
     pub fn compute_max_log_tail_bytes(&self, map: &ClusterMap) -> u64 {
         self.config.replication.max_log_tail_bytes.unwrap_or_else(|| {
             let led_count = map.shards.len().div_ceil(map.list_nodes(Role::Log).count().max(1));
-            self.isolation.memory.get_limit_bytes() as u64 / 100 * LOG_TAIL_MEMORY_PERCENT
-                / led_count.max(1) as u64
+            self.get_log_tail_budget_bytes() / led_count.max(1) as u64
         })
+    }
+
+    /// Returns what the other replicas leave to one that keeps `retained_bytes`.
+    pub fn compute_spare_log_tail_bytes(&self, retained_bytes: u64) -> u64 {
+        let other_bytes = self.log_tail_bytes.load(Ordering::Relaxed) - retained_bytes;
+        self.get_log_tail_budget_bytes().saturating_sub(other_bytes)
+    }
+
+    fn get_log_tail_budget_bytes(&self) -> u64 {
+        self.isolation.memory.get_limit_bytes() as u64 / 100 * LOG_TAIL_MEMORY_PERCENT
     }
 
     pub fn get_available_bytes(&self) -> u64 {

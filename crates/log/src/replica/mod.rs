@@ -13,6 +13,7 @@ mod membership;
 mod recovery;
 mod service_host;
 mod status;
+mod tail_retention;
 
 use std::time::Duration;
 
@@ -47,6 +48,7 @@ use self::{
     recovery::{restore_raft, restore_service},
     service_host::ServiceHost,
     status::{ApplyStall, StatusSource},
+    tail_retention::TailRetention,
 };
 pub use self::{
     clock::TimeReference,
@@ -75,6 +77,7 @@ pub struct Replica {
     apply_pacing: ApplyPacing,
     apply_stall: ApplyStall,
     checkpoints: Checkpoints,
+    tail_retention: TailRetention,
     membership: MembershipPolicy,
     leadership: LeadershipPolicy,
     succession: Succession,
@@ -116,6 +119,7 @@ impl Replica {
                 lane.now.monotonic,
                 decode_failure,
             ),
+            tail_retention: TailRetention::new(lane.node.clone()),
             membership: MembershipPolicy::new(group),
             leadership: LeadershipPolicy::default(),
             succession: Succession::default(),
@@ -290,6 +294,7 @@ impl Replica {
         }
         self.apply_pacing.tick();
         self.apply_stall.tick(&self.raft);
+        self.tail_retention.tick(&self.raft, peers);
         self.membership.tick(&mut self.raft, lane, peers);
         self.tick_leadership(lane, peers);
         let service = self.host.get_service();
@@ -405,13 +410,8 @@ impl Replica {
         }
         if applied_bytes > 0 {
             self.load.count_applied_bytes(applied_bytes);
-            let (config, durable_index) =
-                (lane.get_config(), self.host.get_store().get_durable_index());
-            self.raft.compact_log(
-                durable_index,
-                config.min_log_tail_bytes,
-                lane.node.compute_max_log_tail_bytes(&lane.map),
-            );
+            let durable_index = self.host.get_store().get_durable_index();
+            self.tail_retention.compact_log(&mut self.raft, lane, durable_index);
         }
         Ok(applied_bytes >= limit_bytes)
     }
@@ -472,13 +472,10 @@ impl Replica {
         peers: &mut Peers,
         min_index: LogIndex,
     ) -> Option<CheckpointExport> {
-        self.checkpoints.export_checkpoint(
-            &mut self.raft,
-            self.host.get_service(),
-            peers,
-            now,
-            min_index,
-        )
+        let (raft, service) = (&mut self.raft, self.host.get_service());
+        let export = self.checkpoints.export_checkpoint(raft, service, peers, now, min_index)?;
+        self.tail_retention.record_export(export.get_checkpoint().index);
+        Some(export)
     }
 
     /// Replaces the service's state. Returns false if the import is no longer needed.

@@ -16,7 +16,7 @@ impl Simulation {
     }
 
     /// Restarts `nodes` so that they keep no entry before their checkpoints, and writes some of those.
-    fn disable_log_tails(&mut self, nodes: &[NodeId]) -> Result<(), Violation> {
+    pub(super) fn disable_log_tails(&mut self, nodes: &[NodeId]) -> Result<(), Violation> {
         let config = &mut self.world.config.replication;
         (config.min_log_tail_bytes, config.max_log_tail_bytes) = (0, Some(0));
         config.seal_interval = SECOND;

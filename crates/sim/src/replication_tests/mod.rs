@@ -1,5 +1,6 @@
 //! Scripted replication scenarios. Durations are virtual, so a seed reproduces each one exactly.
 
+mod catch_up;
 mod clocks;
 mod commit_order;
 mod configuration;
