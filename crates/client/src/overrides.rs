@@ -143,6 +143,7 @@ mod tests {
                 last_position: last_index.map(|index| LogPosition { term, index: LogIndex(index) }),
                 override_count: 0,
                 has_lost_data: false,
+                is_catching_up: false,
             };
             (NodeId::new(Role::Log, node_index), replica)
         });

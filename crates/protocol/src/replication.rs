@@ -415,4 +415,7 @@ pub struct ReplicaStatus {
     /// Whether the replica knows that it lacks entries that its node can have acknowledged.
     #[serde(default, with = "crate::version::since_v4")]
     pub has_lost_data: bool,
+    /// Whether the replica needs a checkpoint, or a replica of its node is far behind its leader.
+    #[serde(default, with = "crate::version::since_v4")]
+    pub is_catching_up: bool,
 }

@@ -24,6 +24,8 @@ use super::{
 
 /// A divergence stops being a problem after this time, so that `status --check` can succeed again.
 const DIVERGENCE_REPORT_DURATION: Duration = Duration::from_hours(1);
+/// The replicas of a group under load differ by fewer applied entries.
+const MAX_NORMAL_LAG_ENTRIES: u64 = 256;
 const LOW_DISK_BYTES: u64 = 2 << 30;
 const MAX_LISTED_ITEM_COUNT: usize = 8;
 pub(super) const START_AGENT_ACTION: &str = "Start an agent, or check that the log nodes can connect to the \
@@ -235,6 +237,25 @@ fn diagnose_stalled_voter(status: &ClusterStatus, node: NodeId) -> Option<Proble
     })
 }
 
+/// Also compares the applied indexes, because a replica learns of its lag only from the leader's
+/// entries, and releases before 0.4 do not report it.
+fn diagnose_lag(status: &ClusterStatus, node: NodeId) -> Option<Problem> {
+    let is_behind = |own: &ReplicaStatus| {
+        let group = list_replicas(status).filter(|(_, replica)| replica.group == own.group);
+        let mut indexes = Vec::from_iter(group.map(|(_, replica)| replica.applied_index));
+        indexes.sort_unstable();
+        // The median, because a node that answers late is ahead of the others.
+        indexes[indexes.len() / 2] > own.applied_index + MAX_NORMAL_LAG_ENTRIES
+    };
+    let mut replicas = list_replicas(status).filter(|(other, _)| *other == node);
+    replicas.any(|(_, replica)| replica.is_catching_up || is_behind(replica)).then(|| {
+        Problem::new(
+            format!("{node} is catching up."),
+            "Stop no other log node until it has caught up. If this persists, check its disk, CPU and network.",
+        )
+    })
+}
+
 fn diagnose_log_node(status: &ClusterStatus, node: NodeId) -> Vec<Problem> {
     let Ok(answer) = &status.log_nodes[&node] else {
         let action =
@@ -295,6 +316,9 @@ fn diagnose_log_node(status: &ClusterStatus, node: NodeId) -> Vec<Problem> {
             format!("{node} is still joining {joining_count} groups."),
             "Wait until it has copied their data before stopping another log node.",
         ));
+    }
+    if problems.is_empty() {
+        problems.extend(diagnose_lag(status, node));
     }
     problems
 }

@@ -285,6 +285,7 @@ mod tests {
                 last_position: None,
                 override_count: 0,
                 has_lost_data: false,
+                is_catching_up: false,
             };
             let lanes = vec![LaneStatus {
                 degradations: Vec::new(),

@@ -74,8 +74,7 @@ impl Lane {
             let raft = replica.get_raft();
             raft.find_unconfirmed_reason().is_none()
                 && raft.get_leader().is_some()
-                && raft.get_required_checkpoint_index().is_none()
-                && !self.state.info.node.is_catching_up(lane.now.monotonic)
+                && !replica.is_catching_up(lane)
         };
         let unready_count = (lane.map.list_groups())
             .filter(|group| lane.is_assigned(*group) && lane.get_placement(*group).contains(&node))

@@ -569,7 +569,14 @@ impl Replica {
         self.host.clock.get_committed_time()
     }
 
+    /// Returns whether the replica needs a checkpoint, or a replica of its node is far behind its leader.
+    pub fn is_catching_up(&self, lane: &LaneInfo) -> bool {
+        self.raft.get_required_checkpoint_index().is_some()
+            || lane.node.is_catching_up(lane.now.monotonic)
+    }
+
     pub fn build_status(&mut self, lane: &LaneInfo, peers: &Peers) -> ReplicaStatus {
+        let is_catching_up = self.is_catching_up(lane);
         let Self { raft, apply_stall, checkpoints, host, group, .. } = self;
         StatusSource {
             view: lane.view_group(*group, peers),
@@ -577,6 +584,7 @@ impl Replica {
             apply_stall,
             checkpoints,
             store: host.get_store(),
+            is_catching_up,
         }
         .build_status()
     }

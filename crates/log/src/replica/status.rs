@@ -52,6 +52,7 @@ pub struct StatusSource<'a> {
     pub apply_stall: &'a ApplyStall,
     pub checkpoints: &'a Checkpoints,
     pub store: &'a GroupStore,
+    pub is_catching_up: bool,
 }
 
 impl StatusSource<'_> {
@@ -79,6 +80,7 @@ impl StatusSource<'_> {
             last_position: Some(self.raft.get_log().get_last_position()),
             override_count: self.raft.get_override_count(),
             has_lost_data: self.raft.has_lost_data(),
+            is_catching_up: self.is_catching_up,
             rejoining_voters,
             stalled_voters: self.apply_stall.list_stalled_voters(self.raft),
             conflict_index: self.raft.get_conflict_index().filter(|_| is_exportable),

@@ -100,7 +100,7 @@ impl Simulation {
     }
 
     /// Sends the requests of `tailfold status`. The simulated cluster has no gateway to probe.
-    fn fetch_observations(&mut self) -> Result<Observations, Violation> {
+    pub(crate) fn fetch_observations(&mut self) -> Result<Observations, Violation> {
         let time = self.get_true_time();
         let (client, _) = self.world.access_client(OBSERVER).expect("the observer runs");
         let map = client.get_cluster_map().clone();

@@ -31,3 +31,25 @@ fn a_follower_catches_up_under_load_although_each_transfer_outlasts_the_log_tail
         Ok(())
     });
 }
+
+#[test]
+fn the_status_check_fails_until_a_restarted_follower_has_caught_up() {
+    run_scenario(3, 3, |simulation, nodes| {
+        simulation.world.config.replication.dead_node_timeout = 600 * SECOND;
+        simulation.disable_log_tails(nodes)?;
+        simulation.world.kill_process(nodes[2]);
+        simulation.measure_append_latency(2 * SECOND)?;
+        let applied_index = simulation.fetch_status(nodes[0])?.unwrap().applied_index;
+        simulation.world.config.replication.transfer_bytes_per_second = 1 << 10;
+        simulation.start_node(nodes[2])?;
+        simulation.run_for(SECOND)?;
+        let report = tailfold_status::ClusterReport::new(simulation.fetch_observations()?);
+        assert!(simulation.fetch_status(nodes[2])?.unwrap().applied_index < applied_index);
+        let expected_cause = format!("{} is catching up.", nodes[2]);
+        let causes = Vec::from_iter(report.problems.iter().map(|problem| &problem.cause));
+        assert!(!report.are_nodes_healthy && causes.contains(&&expected_cause), "{causes:?}");
+        simulation.require_health()?;
+        assert!(simulation.fetch_status(nodes[2])?.unwrap().applied_index >= applied_index);
+        Ok(())
+    });
+}
