@@ -261,6 +261,20 @@ fn select_workload_answer(
     store_query.map_or(empty_response.map(Answer::Response), |query| Ok(Answer::Query(query)))
 }
 
+/// Refuses a read whose time has left the horizon while its query was queued. The store would answer
+/// as if the trimmed records had never existed.
+pub fn check_queued_read(state: &ShardState, request: &ShardRequest) -> Result<(), Error> {
+    match *request {
+        ShardRequest::Read {
+            query:
+                WorkloadQuery::OutputsOfInput { timestamp: time, .. }
+                | WorkloadQuery::OffsetAtTime { time: Some(time) },
+            ..
+        } => check_time(state, time.min(state.time)).map(drop),
+        _ => Ok(()),
+    }
+}
+
 /// Every later input is stamped after `state.time`, so the inputs up to a valid time are final.
 fn check_time(state: &ShardState, requested: Timestamp) -> Result<Timestamp, Error> {
     let (start, end) = (state.horizon_start, state.time);

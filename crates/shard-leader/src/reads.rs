@@ -15,9 +15,10 @@ use tailfold_protocol::{
     shard::{ShardRequest, ShardResponse, WorkloadQuery, WorkloadRef},
 };
 use tailfold_service::{Context, Requester, Session};
+use tailfold_shard_state::ShardState;
 use tailfold_storage::{GroupStore, Query, ReadResult};
 
-use crate::tenant_reader::TenantReader;
+use crate::{answers::check_queued_read, tenant_reader::TenantReader};
 
 /// For each application, for the agents, and for the requests of no application.
 const MAX_PENDING_READS: usize = 16_384;
@@ -200,7 +201,7 @@ impl Reads {
     pub fn poll_queries(
         &mut self,
         context: &mut Context<'_>,
-        store: &GroupStore,
+        (state, store): (&ShardState, &GroupStore),
         isolation: &Isolation,
     ) -> Option<MonotonicTime> {
         let (now, shares, mut result_bytes) = (context.now.monotonic, &isolation.shares, 0);
@@ -222,7 +223,7 @@ impl Reads {
                 0 => true,
                 count => count < MAX_RUNNING_QUERIES_PER_TENANT && !isolation.is_memory_exhausted(),
             };
-            let Some((tenant, (PendingRead { requester, .. }, query), _)) =
+            let Some((tenant, (PendingRead { requester, request, .. }, query), _)) =
                 self.queued_queries.pop(now, shares, is_admitted)
             else {
                 return self.queued_queries.find_ready_time(now, shares, is_admitted);
@@ -231,6 +232,8 @@ impl Reads {
             if context.network.get_queued_bytes(requester.connection) > MAX_QUEUED_RESPONSE_BYTES {
                 let reason = "the connection does not read its responses".into();
                 requester.send_error(context, Error::Overloaded(reason));
+            } else if let Err(error) = check_queued_read(state, &request) {
+                requester.send_error(context, error);
             } else {
                 let guard = self.running_queries.entry(requester).or_default();
                 self.reader.start_query(context, store, query, (tenant, guard), requester);

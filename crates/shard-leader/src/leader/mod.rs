@@ -229,7 +229,7 @@ impl Leader {
         }
         let deadlines = [
             digest_deadline,
-            self.reads.poll_queries(context, store, &self.isolation),
+            self.reads.poll_queries(context, (state, store), &self.isolation),
             self.reads.get_next_deadline(now),
             self.calls.get_next_deadline(),
             self.live_queries.poll(context, state, &mut self.dispatcher),

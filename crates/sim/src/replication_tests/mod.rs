@@ -10,6 +10,7 @@ mod failover;
 mod leader_orders;
 mod membership;
 mod old_histories;
+mod queued_reads;
 mod reboots;
 mod restart;
 mod wal_directory;
