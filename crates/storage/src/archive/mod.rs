@@ -3,7 +3,7 @@
 //! # Invariants
 //!
 //! - An object's name contains its content hash, so the replicas of a shard share one copy.
-//! - A replica deletes its local copy only after some replica has read the object's current version
+//! - A replica deletes its local copy only after it has itself read the object's current version
 //!   back and compared its hash.
 //! - The archive's identity is verified before and after an upload, before a deletion, and before a
 //!   missing object counts as damage. A block that is read has its own checksum.

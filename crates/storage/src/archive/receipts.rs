@@ -1,10 +1,10 @@
-//! Lets the replicas of a shard share one read-back of each archived segment.
+//! Reads an archived segment back, and tells the shard's other replicas that its upload is complete.
 //!
 //! A receipt is the hash of an object's name and entity tag. It states that a replica has read that
 //! version of the object and found it intact. The object `shard-N/receipts` holds the latest ones.
 //!
-//! An upload that replaces an object with other content changes its tag, so no earlier receipt
-//! matches it. A lost or damaged receipt matches nothing, and costs only another read-back.
+//! Damage at rest does not change the tag, so a receipt replaces no read-back. A lost or damaged
+//! receipt matches nothing, and only delays the followers.
 
 use std::io;
 
@@ -37,19 +37,19 @@ impl<'a> ObjectVerifier<'a> {
         self.compute_receipt()?.map_or(Ok(false), |receipt| self.is_receipt_stored(&receipt))
     }
 
-    /// Returns whether the object equals the segment's file. Reads it back unless it has a receipt.
+    /// Returns whether the object equals the segment's file, and then ensures that it has a receipt.
     pub fn verify_object(&self) -> io::Result<bool> {
         let Some(receipt) = self.compute_receipt()? else { return Ok(false) };
-        if self.is_receipt_stored(&receipt)? {
-            return Ok(true);
-        }
         if !self.compare_content()? {
             return Ok(false);
         }
         if self.compute_receipt()? != Some(receipt) {
             return Err(io::Error::other("the object was replaced during its read-back"));
         }
-        self.store_receipt(&receipt).map(|()| true)
+        if !self.is_receipt_stored(&receipt)? {
+            self.store_receipt(&receipt)?;
+        }
+        Ok(true)
     }
 
     /// Returns `None` if the object is missing.

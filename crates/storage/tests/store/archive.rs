@@ -49,14 +49,48 @@ fn create_follower(archive: &Arc<MemoryArchive>, model: &Model) -> Replica {
 }
 
 #[test]
-fn a_follower_reads_back_no_object_that_has_a_receipt() {
+fn a_follower_reads_back_each_object_before_it_deletes_its_copy() {
     let (model, leader, archive) = create_archived_history(LONG_HORIZON);
     let names = list_segment_objects(&archive);
     assert!(names.iter().all(|name| archive.read_names.lock().remove(name)));
     let follower = create_follower(&archive, &model);
     assert_eq!(follower.list_files("stub").len(), leader.list_files("stub").len());
-    assert!(names.iter().all(|name| !archive.read_names.lock().contains(name)));
+    assert!(names.iter().all(|name| archive.read_names.lock().contains(name)));
     check_replica(&follower, &model).unwrap();
+}
+
+#[test]
+fn a_follower_repairs_an_object_that_was_damaged_without_a_change_of_its_tag() {
+    let directory = tempfile::tempdir().unwrap();
+    let config = create_archive_config(format!("file://{}", directory.path().display()), None);
+    let create_replica = || {
+        let config = config.clone();
+        Replica::with_storage(move |disk| {
+            disk.create_directory("/".as_ref()).unwrap();
+            let storage = Storage::new(create_config(), disk)
+                .open_archive(&ObjectStores, &config, "id", "/".as_ref())
+                .unwrap();
+            storage.initialize_archive().unwrap();
+            storage
+        })
+    };
+    let (model, mut leader) = create_history(LONG_HORIZON, 500, create_replica());
+    let entries = fs::read_dir(directory.path().join("id")).unwrap().flatten();
+    let objects = entries.flat_map(|entry| fs::read_dir(entry.path())).flatten().flatten();
+    for object in objects.filter(|object| object.file_name() != "receipts") {
+        let (path, metadata) = (object.path(), object.metadata().unwrap());
+        fs::write(&path, vec![0; metadata.len() as usize]).unwrap();
+        fs::File::open(&path).unwrap().set_modified(metadata.modified().unwrap()).unwrap();
+    }
+    leader.reopen().unwrap();
+    check_replica(&leader, &model).unwrap_err();
+
+    let mut follower = create_replica();
+    follower.store.set_uploader(false);
+    follower.follow_log(&model);
+    assert_eq!(follower.list_files("stub").len(), leader.list_files("stub").len());
+    check_replica(&follower, &model).unwrap();
+    check_replica(&leader, &model).unwrap();
 }
 
 #[test]
