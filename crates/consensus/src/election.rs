@@ -26,17 +26,20 @@ pub(crate) struct Election {
     pub is_pre_vote: bool,
     /// One for each node at most, in the order of the ids.
     votes: Vec<(ReplicaId, DiskState)>,
+    /// The election that timed out before this pre-vote. A vote from a slow disk resumes it.
+    suspended: Option<Box<Election>>,
 }
 
 impl Election {
     fn record_vote(&mut self, voter: ReplicaId, disk: DiskState) {
-        self.discard_vote(voter);
+        self.votes.retain(|(other, _)| other.node_index != voter.node_index);
         self.votes.insert(self.votes.partition_point(|(other, _)| *other < voter), (voter, disk));
     }
 
     /// Discards the vote of the node of `replica`, under any id.
     pub fn discard_vote(&mut self, replica: ReplicaId) {
         self.votes.retain(|(voter, _)| voter.node_index != replica.node_index);
+        self.suspended.iter_mut().for_each(|election| election.discard_vote(replica));
     }
 
     fn has_vote_of(&self, node: NodeId) -> bool {
@@ -120,7 +123,11 @@ impl RaftNode {
         }
         // A repeated pre-vote keeps its votes, which can take longer than its interval to arrive.
         if !matches!(&self.role, Role::Candidate(election) if election.is_pre_vote) {
-            self.role = Role::Candidate(Election { is_pre_vote, votes: Vec::new() });
+            let suspended = match &self.role {
+                Role::Candidate(election) => Some(Box::new(election.clone())),
+                _ => None,
+            };
+            self.role = Role::Candidate(Election { is_pre_vote, votes: Vec::new(), suspended });
         }
         self.timer.restart(false);
         let request = VoteRequest {
@@ -211,7 +218,12 @@ impl RaftNode {
         response: VoteResponse,
     ) {
         let VoteResponse { is_pre_vote, is_granted, committed, disk } = response;
-        let Role::Candidate(election) = &self.role else { return };
+        let Role::Candidate(election) = &mut self.role else { return };
+        let is_vote_of_term = is_granted && !is_pre_vote && term == self.voting.term;
+        if let Some(suspended) = election.suspended.take_if(|_| is_vote_of_term) {
+            *election = *suspended;
+            self.timer.restart(false);
+        }
         let is_current = election.is_pre_vote == is_pre_vote
             && term == self.voting.term + u64::from(is_pre_vote);
         // An unused replica's term rises only with its first vote.

@@ -24,8 +24,8 @@ const MIN_PRE_VOTE_INTERVAL: Duration = Duration::from_millis(5);
 const ATTEMPT_DURATION: Duration = Duration::from_millis(300);
 /// The interval between attempts against a slow leader, each of which interrupts its commits.
 const DEPOSITION_INTERVAL: Duration = Duration::from_secs(5);
-/// Limits what slow disks and links add to the timeout of an election.
-const MAX_ELECTION_EXTENSION: Duration = Duration::from_millis(1500);
+/// Limits what slow disks and links add to the timeout of a transfer, which blocks proposals.
+const MAX_TRANSFER_EXTENSION: Duration = Duration::from_millis(1500);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 enum Suspicion {
@@ -160,7 +160,7 @@ pub fn compute_timeouts(raft: &RaftNode, view: GroupView<'_>) -> Timeouts {
     let default = Timeouts::default();
     let latency = view.estimate_vote_latency(raft).unwrap_or_default();
     // A candidate syncs its vote, and then its voters sync theirs.
-    let extension_ticks = to_ticks(MAX_ELECTION_EXTENSION.min(2 * latency)).saturating_sub(1);
+    let extension_ticks = to_ticks(2 * latency).saturating_sub(1);
     let lease_ticks = match raft.get_leader() {
         Some(leader) => to_ticks(view.peers.get_monitor().get_silence_timeout(leader)),
         None => default.lease_ticks + extension_ticks,
@@ -168,7 +168,8 @@ pub fn compute_timeouts(raft: &RaftNode, view: GroupView<'_>) -> Timeouts {
     Timeouts {
         lease_ticks: lease_ticks.max(default.lease_ticks),
         quorum_ticks: default.quorum_ticks.max(2 * lease_ticks),
-        transfer_ticks: default.transfer_ticks + extension_ticks,
+        transfer_ticks: default.transfer_ticks
+            + extension_ticks.min(to_ticks(MAX_TRANSFER_EXTENSION) - 1),
         ..default
     }
 }

@@ -13,6 +13,7 @@ mod old_histories;
 mod queued_reads;
 mod reboots;
 mod restart;
+mod slow_disks;
 mod wal_directory;
 mod wal_size;
 
