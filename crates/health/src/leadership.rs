@@ -24,6 +24,8 @@ const TRANSFER_TIMEOUT: Duration = Duration::from_secs(2);
 #[derive(Clone, Copy)]
 pub struct LeaderCondition {
     pub can_apply: bool,
+    /// Whether the store has been damaged, or has completed no checkpoint, for seconds.
+    pub has_failed_store: bool,
     /// For how long the service has been unable to reach the nodes that its work needs.
     pub outage_duration: Duration,
 }
@@ -73,7 +75,7 @@ impl LeadershipPolicy {
             let is_ready = view.is_usable(node)
                 && !view.peers.is_silent(node)
                 && !voters.iter().any(|voter| view.is_slow_for(node, *voter))
-                && health.is_some_and(|health| !health.is_catching_up);
+                && health.is_some_and(|health| !health.is_catching_up && !health.has_damage);
             // Whatever ends a leadership can be over before the next tick.
             if is_degraded || !is_ready || leader == Some(node) {
                 backoff.record_unfit(view.now);
@@ -107,6 +109,13 @@ impl LeadershipPolicy {
             "no agent or no metadata replica responds"
         } else if health.is_disk_full {
             "the disk is full"
+        } else if condition.has_failed_store
+            && let Some(successor) = successors.iter().find(|replica| {
+                let health = view.peers.get_health(replica.get_node());
+                health.is_some_and(|health| !health.has_damage && !health.is_cut_off_from_agents)
+            })
+        {
+            return Some((*successor, "the store is damaged or cannot be written"));
         } else if health.archive.has_stalled_upload
             && view.lacks_archive(view.node)
             && let Some(successor) = successors.iter().find(|replica| {

@@ -113,7 +113,7 @@ pub struct NodeHealth {
     /// The latest time that any group has committed, continued at half speed.
     #[serde(default, with = "crate::version::since_v3")]
     pub time_floor: Timestamp,
-    /// Whether a replica of the lane has a damaged file.
+    /// Whether a replica of the lane has a damaged file, or completes no checkpoint.
     #[serde(default, with = "crate::version::since_v3")]
     pub has_damage: bool,
     #[serde(default, with = "crate::version::since_v4")]

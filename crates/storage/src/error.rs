@@ -5,6 +5,8 @@ use std::{
     path::{Path, PathBuf},
 };
 
+use rustix::io::Errno;
+
 /// Why an operation of a group store failed.
 #[derive(Debug, thiserror::Error)]
 pub enum StorageError {
@@ -79,8 +81,11 @@ impl StorageError {
     /// Returns a converter for `map_err` on a read of a file that a manifest references.
     pub(crate) fn wrap_read(path: &Path) -> impl FnOnce(io::Error) -> Self {
         move |source| {
-            let is_media_error =
-                source.raw_os_error() == Some(rustix::io::Errno::IO.raw_os_error());
+            // File systems report damaged metadata, such as an inode, as `EBADMSG` or `EUCLEAN`.
+            let is_media_error = matches!(
+                Errno::from_io_error(&source),
+                Some(Errno::IO | Errno::BADMSG | Errno::UCLEAN)
+            );
             if is_media_error
                 || matches!(source.kind(), io::ErrorKind::NotFound | io::ErrorKind::UnexpectedEof)
             {

@@ -136,7 +136,7 @@ impl Lane {
             }
         }
         let health = NodeHealth {
-            has_damage: self.replicas.values_mut().any(|replica| replica.get_store().has_damage()),
+            has_damage: self.replicas.values_mut().any(Replica::has_impaired_store),
             wall_time: lane.info.now.wall,
             map_version: lane.info.map.version,
             write_latency: lane.writes.get_latency(lane.info.now.monotonic),

@@ -13,6 +13,7 @@ mod membership;
 mod recovery;
 mod service_host;
 mod status;
+mod store_health;
 mod tail_retention;
 
 use std::time::Duration;
@@ -48,6 +49,7 @@ use self::{
     recovery::{restore_raft, restore_service},
     service_host::ServiceHost,
     status::{ApplyStall, StatusSource},
+    store_health::StoreHealth,
     tail_retention::TailRetention,
 };
 pub use self::{
@@ -77,6 +79,7 @@ pub struct Replica {
     apply_pacing: ApplyPacing,
     apply_stall: ApplyStall,
     checkpoints: Checkpoints,
+    store_health: StoreHealth,
     tail_retention: TailRetention,
     membership: MembershipPolicy,
     leadership: LeadershipPolicy,
@@ -119,6 +122,7 @@ impl Replica {
                 lane.now.monotonic,
                 decode_failure,
             ),
+            store_health: StoreHealth::default(),
             tail_retention: TailRetention::new(lane.node.clone()),
             membership: MembershipPolicy::new(group),
             leadership: LeadershipPolicy::default(),
@@ -135,6 +139,11 @@ impl Replica {
 
     pub fn get_store(&mut self) -> &mut GroupStore {
         self.host.get_store()
+    }
+
+    /// Returns whether the store has a damaged file or completes no checkpoint.
+    pub fn has_impaired_store(&mut self) -> bool {
+        self.store_health.is_impaired(self.host.get_store())
     }
 
     /// Returns whether peers should keep leaderships from this lane because it reached no agent.
@@ -294,6 +303,7 @@ impl Replica {
         }
         self.apply_pacing.tick();
         self.apply_stall.tick(&self.raft);
+        self.store_health.tick(self.host.get_store());
         self.tail_retention.tick(&self.raft, peers);
         self.membership.tick(&mut self.raft, lane, peers);
         self.tick_leadership(lane, peers);
@@ -323,6 +333,7 @@ impl Replica {
     fn tick_leadership(&mut self, lane: &LaneInfo, peers: &mut Peers) {
         let condition = LeaderCondition {
             can_apply: self.checkpoints.can_apply(),
+            has_failed_store: self.store_health.has_failed(),
             outage_duration: self.host.get_service().get_outage_duration(lane.now.monotonic),
         };
         self.leadership.tick(&mut self.raft, lane.view_group(self.group, peers), condition);

@@ -6,6 +6,7 @@ mod commit_order;
 mod configuration;
 mod damage;
 mod degradation;
+mod failed_disks;
 mod failover;
 mod leader_orders;
 mod membership;

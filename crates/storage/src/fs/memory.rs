@@ -12,6 +12,7 @@ use std::{
 
 use parking_lot::{Mutex, MutexGuard};
 use rand::{RngExt, SeedableRng, rngs::Xoshiro256PlusPlus};
+use rustix::io::Errno;
 
 use super::{BLOCK_SIZE_BYTES, File, FileSystem, WriteMode, memory_inode::Inode};
 
@@ -52,6 +53,8 @@ struct Disk {
     is_halted: bool,
     should_fail_write: bool,
     should_fail_sync: bool,
+    /// No file at or below this path can be opened or created.
+    failed_path: Option<(PathBuf, Errno)>,
 }
 
 impl Disk {
@@ -71,6 +74,11 @@ impl Disk {
         } else {
             Ok(())
         }
+    }
+
+    fn check_path(&self, path: &Path) -> io::Result<()> {
+        let failure = self.failed_path.as_ref().filter(|(prefix, _)| path.starts_with(prefix));
+        failure.map_or(Ok(()), |(_, errno)| Err((*errno).into()))
     }
 
     fn check_directory(&self, path: Option<&Path>) -> io::Result<()> {
@@ -136,6 +144,7 @@ impl MemoryFileSystem {
         let mut disk = self.0.lock();
         (disk.is_halted, disk.operations_until_halt) = (false, None);
         (disk.should_fail_write, disk.should_fail_sync) = (false, false);
+        disk.failed_path = None;
     }
 
     /// Drops or tears unsynced writes and directory operations as `seed` selects, then resumes.
@@ -199,6 +208,11 @@ impl MemoryFileSystem {
         self.0.lock().should_fail_sync = true;
     }
 
+    /// Fails each opening or creation of a file at or below `path` with the OS error `error_number`.
+    pub fn fail_path(&self, path: &Path, error_number: i32) {
+        self.0.lock().failed_path = Some((path.into(), Errno::from_raw_os_error(error_number)));
+    }
+
     /// Limits the total size of the files. Growth past the limit fails with `StorageFull`.
     pub fn set_capacity_bytes(&self, capacity_bytes: Option<u64>) {
         self.0.lock().capacity_bytes = capacity_bytes;
@@ -229,6 +243,7 @@ impl MemoryFileSystem {
 impl FileSystem for MemoryFileSystem {
     fn create_file(&self, path: &Path, mode: WriteMode) -> io::Result<Arc<dyn File>> {
         let mut disk = self.lock_running()?;
+        disk.check_path(path)?;
         disk.check_directory(path.parent())?;
         let inode = SharedInode::default();
         disk.change_directory(DirectoryOperation {
@@ -239,7 +254,9 @@ impl FileSystem for MemoryFileSystem {
     }
 
     fn open_file(&self, path: &Path, mode: WriteMode) -> io::Result<Arc<dyn File>> {
-        let inode = self.lock_running()?.find_inode(path)?;
+        let disk = self.lock_running()?;
+        disk.check_path(path)?;
+        let inode = disk.find_inode(path)?;
         Ok(Arc::new(MemoryFile { file_system: self.clone(), inode, mode }))
     }
 

@@ -300,6 +300,11 @@ impl GroupStore {
         !self.sealed.is_empty()
     }
 
+    /// Returns whether a sealed checkpoint is not yet durable.
+    pub fn has_pending_checkpoint(&self) -> bool {
+        self.get_sealed_index() > self.get_durable_index()
+    }
+
     /// Returns whether the next seal would make the store backlogged.
     pub fn is_nearly_backlogged(&self) -> bool {
         self.sealed.len() + 1 >= MAX_SEALED_COUNT

@@ -4,6 +4,7 @@ use std::{collections::BTreeSet, path::Path, time::Duration};
 
 use proptest::prelude::*;
 use rand::RngExt;
+use rustix::io::Errno;
 use tailfold_storage::{StorageError, fs::FileSystem};
 use xxhash_rust::xxh3::xxh3_64;
 
@@ -59,6 +60,22 @@ fn detects_and_repairs_a_flipped_bit_in_any_file() {
     assert!(failed_read_count > 0);
     for (path, _) in files.iter().flatten() {
         assert!(repaired_paths.contains(&path), "no flipped bit of {path:?} was detected");
+    }
+}
+
+#[test]
+fn repairs_a_file_whose_inode_is_damaged() {
+    let (model, peer) = create_history(LONG_HORIZON, 400, Replica::new(None));
+    for errno in [Errno::BADMSG, Errno::UCLEAN] {
+        let (_, mut replica) = create_history(LONG_HORIZON, 400, Replica::new(None));
+        replica.reopen().unwrap();
+        replica.disk.fail_path(&replica.list_files("segment")[0].0, errno.raw_os_error());
+        let error = check_replica(&replica, &model).unwrap_err();
+        assert!(matches!(error, StorageError::Corrupt { .. }), "{error}");
+        run_until_corruption(&mut replica);
+        let (import, _) = replica.fetch_checkpoint(&peer).unwrap();
+        assert!(replica.store.repair_files(import));
+        check_replica(&replica, &model).unwrap();
     }
 }
 

@@ -1,0 +1,44 @@
+//! The disk of a store fails while that of the WAL works.
+
+use std::path::Path;
+
+use super::*;
+use crate::world::DATA_DIRECTORY;
+
+const EIO: i32 = 5;
+const EROFS: i32 = 30;
+
+fn fail_store(simulation: &mut Simulation, node: NodeId, error_number: i32) {
+    let directory = tailfold_log::get_group_directory(Path::new(DATA_DIRECTORY), SHARD);
+    simulation.world.get_host(node).disk.fail_path(&directory, error_number);
+}
+
+#[test]
+fn a_leader_whose_store_has_failed_hands_over_until_it_works_again() {
+    for error_number in [EIO, EROFS] {
+        run_scenario(3, 3, |simulation, nodes| {
+            simulation.disable_log_tails(nodes)?;
+            assert_eq!(simulation.get_leader(), nodes[0]);
+            let term = simulation.fetch_term(nodes[1])?;
+            fail_store(simulation, nodes[0], error_number);
+            simulation.require_append_latency(20 * SECOND, 8_000)?;
+            assert_eq!(simulation.fetch_term(nodes[1])?, term + 1);
+            simulation.world.get_host(nodes[0]).disk.resume();
+            simulation.require_convergence()
+        });
+    }
+}
+
+#[test]
+fn a_failure_of_every_store_causes_no_election() {
+    run_scenario(3, 3, |simulation, nodes| {
+        simulation.disable_log_tails(nodes)?;
+        let term = simulation.fetch_term(nodes[1])?;
+        nodes.iter().for_each(|node| fail_store(simulation, *node, EROFS));
+        simulation.append_one_input(SECOND)?;
+        simulation.run_for(20 * SECOND)?;
+        assert_eq!(simulation.fetch_term(nodes[1])?, term);
+        nodes.iter().for_each(|node| simulation.world.get_host(*node).disk.resume());
+        simulation.require_convergence()
+    });
+}
