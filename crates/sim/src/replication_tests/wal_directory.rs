@@ -73,7 +73,10 @@ fn a_node_keeps_its_vote_through_interrupted_moves_of_its_wal() {
         simulation.world.kill_process(nodes[2]);
         let (node, disk) = (nodes[1], simulation.world.get_host(nodes[1]).disk.clone());
         let mut interrupted_count = 0;
-        for _ in 0..40 {
+        for round_index in 0..200 {
+            if round_index >= 40 && interrupted_count >= 10 {
+                break;
+            }
             simulation.world.kill_process(node);
             for should_crash in [true, true, false] {
                 let scheduler = &mut simulation.world.scheduler;
