@@ -12,6 +12,7 @@ mod host;
 mod inputs;
 mod instance;
 mod job_queue;
+mod known_leaders;
 mod loop_time;
 mod machine;
 mod memory;

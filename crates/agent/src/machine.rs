@@ -50,6 +50,7 @@ pub struct Agent {
     /// For each application, the first of the consecutive polls that left several workloads lagging.
     lagging_since: BTreeMap<AppId, MonotonicTime>,
     stop_deadline: Option<MonotonicTime>,
+    leader_sender: Option<std::sync::mpsc::Sender<Target>>,
 }
 
 impl Agent {
@@ -68,7 +69,13 @@ impl Agent {
             first_shard: GroupId(0),
             lagging_since: BTreeMap::new(),
             stop_deadline: None,
+            leader_sender: None,
         }
+    }
+
+    /// Sends each leader that connects to `sender`.
+    pub(crate) fn set_leader_sender(&mut self, sender: std::sync::mpsc::Sender<Target>) {
+        self.leader_sender = Some(sender);
     }
 
     /// Keeps the result of `read_resident_bytes` within `budget`.
@@ -128,11 +135,13 @@ impl Agent {
             message: AgentMessage::Hello { term, address, lane, override_count },
         } = message
         {
+            let leader = Target { node, address, lane };
+            self.leader_sender.iter().for_each(|sender| drop(sender.send(leader.clone())));
             return self.attach_leader(
                 now,
                 network,
                 (term, override_count),
-                Port::new(shard, connection, Target { node, address, lane }),
+                Port::new(shard, connection, leader),
             );
         }
         let environment = &mut Environment { now, host: &mut self.host, network };
@@ -253,7 +262,11 @@ impl StateMachine for Agent {
                 tracing::warn!(%peer, "closing a connection from a peer that is not a log node");
                 network.close(connection);
             }
-            Event::Connected { .. } => {}
+            Event::Connected { connection, .. } => {
+                if let Some(shard) = find_shard(&mut self.shards, connection) {
+                    shard.port.record_bulk_connection();
+                }
+            }
             Event::Message { connection, peer, message } => {
                 self.handle_message(now, network, (connection, peer), message)
             }

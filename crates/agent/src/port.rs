@@ -10,6 +10,8 @@ use tailfold_protocol::{
 };
 
 const BULK_REDIAL_DELAY: Duration = Duration::from_millis(100);
+/// After a failed dial, transfers use the main connection for this long.
+const BULK_FALLBACK_DURATION: Duration = Duration::from_secs(60);
 
 /// The work for a workload whose slot was evicted.
 pub struct AssignmentRequest {
@@ -35,6 +37,8 @@ pub struct Port {
     pub requested_assignments: BTreeMap<WorkloadIndex, AssignmentRequest>,
     leader: Target,
     bulk_redial_at: MonotonicTime,
+    is_bulk_established: bool,
+    fallback_until: MonotonicTime,
 }
 
 impl Port {
@@ -51,25 +55,40 @@ impl Port {
             requested_assignments: BTreeMap::new(),
             leader,
             bulk_redial_at,
+            is_bulk_established: false,
+            fallback_until: MonotonicTime(0),
         }
     }
 
-    /// Returns the bulk connection, or `None` shortly after it failed.
+    /// Returns the connection for a large transfer, or `None` shortly after one failed. It is the main
+    /// one if the agent cannot dial the leader, as behind a firewall.
     pub fn open_bulk(
         &mut self,
         now: MonotonicTime,
         network: &mut dyn Network,
     ) -> Option<ConnectionId> {
         if self.bulk.is_none() && self.bulk_redial_at <= now {
-            self.bulk = Some(network.connect(&self.leader));
+            if now < self.fallback_until {
+                return Some(self.main);
+            }
+            (self.bulk, self.is_bulk_established) = (Some(network.connect(&self.leader)), false);
         }
         self.bulk
     }
 
+    pub fn record_bulk_connection(&mut self) {
+        self.is_bulk_established = true;
+    }
+
     pub fn close_bulk(&mut self, now: MonotonicTime, network: &mut dyn Network) {
+        self.bulk_redial_at = now + BULK_REDIAL_DELAY;
         if let Some(connection) = self.bulk.take() {
             network.close(connection);
-            self.bulk_redial_at = now + BULK_REDIAL_DELAY;
+            if !self.is_bulk_established {
+                let (shard, leader) = (self.shard, &self.leader.address);
+                tracing::info!(%shard, leader, "cannot dial the leader for large transfers");
+                self.fallback_until = now + BULK_FALLBACK_DURATION;
+            }
         }
     }
 

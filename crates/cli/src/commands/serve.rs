@@ -13,7 +13,7 @@ use tailfold_transport::{
     CLOCK_OFFSET_VARIABLE, NodeConfig, credentials::permits_fault_injection, files,
 };
 
-use crate::registration::start_registration;
+use crate::registration::{probe_cluster_map, restart_process, start_registration};
 
 #[derive(clap::Args)]
 pub struct Arguments {
@@ -63,6 +63,16 @@ fn wait_for_live_version(config: &NodeConfig) -> anyhow::Result<()> {
         return Ok(());
     }
     let client = Client::start(ClientConfig::from_node(config)?)?;
+    // Log nodes connect to an agent, which need not reach any of those in its file.
+    if config.id.role == Role::Agent && probe_cluster_map(&client).is_none() {
+        std::thread::spawn(move || {
+            if block_on(client.wait_for_cluster_map(0)).active_version < FormatVersion::OLDEST_LIVE
+            {
+                restart_process();
+            }
+        });
+        return Ok(());
+    }
     let mut known_version = 0;
     while let map = block_on(client.wait_for_cluster_map(known_version))
         && map.active_version < FormatVersion::OLDEST_LIVE

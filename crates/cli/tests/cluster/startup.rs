@@ -258,3 +258,100 @@ async fn restarted_node_takes_its_address_back_from_a_copy_of_its_directory() ->
     ensure!(process_input(&path).await? == 0);
     Ok(())
 }
+
+fn start_small_cluster(path: &Path) -> Result<LocalCluster> {
+    let mut options = LocalOptions { agent_count: 1, ..LocalOptions::new(BINARY) };
+    (options.settings.shard_count, options.settings.lane_count) = (2, 1);
+    Ok(tokio::task::block_in_place(|| LocalCluster::start(path, options))?)
+}
+
+fn move_node(cluster: &mut LocalCluster, node: NodeId, address: &str) -> Result<()> {
+    cluster.update_config(node, |config| {
+        (config.listen_address, config.advertised_address) = (address.into(), address.into());
+    })?;
+    Ok(cluster.start_node(node, &[])?)
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn the_old_copy_of_a_moved_log_node_starts_only_after_that_node_has_stopped() -> Result<()> {
+    let _permit = acquire_cluster_permit().await;
+    let directory = tempfile::tempdir()?;
+    let mut cluster = start_small_cluster(&directory.path().join("cluster"))?;
+    let client = Client::connect(cluster.get_client_config()).await?;
+    let (node, copy_path) = (NodeId::new(Role::Log, 0), directory.path().join("old-machine"));
+    cluster.kill_node(node)?;
+    let original = cluster.get_config(node)?.clone();
+    let copy = Command::new("cp").arg("-aL").args([&original.directory, &copy_path]).status();
+    ensure!(copy.await?.success());
+    let mut copy = NodeConfig::load(&copy_path)?;
+    copy.metrics_address = None;
+    copy.save()?;
+    let mut ports = PortAllocator::new(None);
+    let address = ports.allocate_address()?.to_string();
+    move_node(&mut cluster, node, &address)?;
+    let is_registered = |address: &str| client.get_cluster_map().nodes[&node].address == address;
+    wait_until("the moved node is registered", async || is_registered(&address)).await?;
+    // The copy asks any log node, and cannot start beside the moved node's marks on this machine.
+    for (index, peer) in cluster.list_nodes(Role::Log).into_iter().enumerate().skip(1) {
+        let mut config = cluster.get_client_config();
+        config.cluster_map.nodes.retain(|other, _| *other == peer);
+        let peer_client = Client::connect(config).await?;
+        let has_address = async || peer_client.get_cluster_map().nodes[&node].address == address;
+        wait_until(&format!("log-{index} has the new address"), has_address).await?;
+    }
+
+    let log_path = directory.path().join("old-machine.log");
+    let mut command = Command::new(BINARY);
+    command.args(["log", "--config"]).arg(&copy_path).stderr(fs::File::create(&log_path)?);
+    let mut process = command.kill_on_drop(true).spawn()?;
+    let has_waited = async || {
+        let log = fs::read_to_string(&log_path).unwrap();
+        log.matches("a copy of log-0 runs").count() > 1 || process.try_wait().unwrap().is_some()
+    };
+    wait_until("the old copy has checked the moved node twice", has_waited).await?;
+    ensure!(process.try_wait()?.is_none(), "{}", fs::read_to_string(&log_path)?);
+    ensure!(std::net::TcpStream::connect(&original.listen_address).is_err());
+    cluster.kill_node(node)?;
+    let is_restored = async || is_registered(&original.advertised_address);
+    wait_until("the old copy is registered", is_restored).await
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn an_agent_with_the_map_of_replaced_log_nodes_starts_and_moves() -> Result<()> {
+    let _permit = acquire_cluster_permit().await;
+    let directory = tempfile::tempdir()?;
+    let path = directory.path().join("cluster");
+    let mut cluster = start_small_cluster(&path)?;
+    let (agent, mut ports) = (NodeId::new(Role::Agent, 0), PortAllocator::new(None));
+    cluster.kill_node(agent)?;
+    let config = cluster.get_config(agent)?.clone();
+    let (mut map, unused_address) = (config.load_cluster_map()?, ports.allocate_address()?);
+    map.active_version = tailfold_protocol::version::FormatVersion::V1;
+    map.nodes.values_mut().for_each(|info| info.address = unused_address.to_string());
+    let map_path = config.directory.join(tailfold_transport::config::CLUSTER_MAP_FILE);
+    tailfold_transport::files::write_json(&map_path, &map)?;
+    cluster.start_node(agent, &[])?;
+    ensure!(process_input(&path).await? == 0);
+    let has_leader = async || config.load_cluster_map().is_ok_and(|saved| saved != map);
+    wait_until("the agent has saved a leader's address", has_leader).await?;
+
+    move_node(&mut cluster, agent, &ports.allocate_address()?.to_string())?;
+    ensure!(process_input(&path).await? == 1);
+    Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn an_agent_that_can_dial_no_log_node_fetches_its_module() -> Result<()> {
+    let _permit = acquire_cluster_permit().await;
+    let directory = tempfile::tempdir()?;
+    let path = directory.path().join("cluster");
+    let mut cluster = start_small_cluster(&path)?;
+    let (agent, mut ports) = (NodeId::new(Role::Agent, 0), PortAllocator::new(None));
+    let unused_address = ports.allocate_address()?.to_string();
+    let overrides =
+        cluster.list_nodes(Role::Log).into_iter().map(|node| (node, unused_address.clone()));
+    cluster.update_config(agent, |config| config.address_overrides = overrides.collect())?;
+    cluster.start_node(agent, &[])?;
+    ensure!(process_input(&path).await? == 0);
+    Ok(())
+}
