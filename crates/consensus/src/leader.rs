@@ -3,8 +3,8 @@
 //! # Invariants
 //!
 //! - A leader counts acknowledgements only for entries of its own term.
-//! - It proposes a membership only when none is pending. The change adds or removes one node's vote
-//!   at most, and a node has one voter at most.
+//! - It proposes a membership only when none is pending, and a node has one voter at most. Quorums are
+//!   joint until the commit, so a change can add and remove several voters.
 //! - A learner gets a vote only once it has stored that its addition is committed. Until then its disk
 //!   says that it lacks data, and a recovery would count it among the lost disks.
 
@@ -359,11 +359,9 @@ impl RaftNode {
     /// [has stored the membership](FollowerView::has_stored_membership).
     pub fn propose_membership(&mut self, membership: Membership) {
         assert!(self.can_change_membership(), "a membership change is pending");
-        let [current_nodes, next_nodes] = [self.get_membership(), &membership].map(|membership| {
-            membership.voters.iter().map(|voter| voter.node_index).collect::<BTreeSet<_>>()
-        });
+        let next_nodes =
+            BTreeSet::from_iter(membership.voters.iter().map(|voter| voter.node_index));
         let is_valid = next_nodes.len() == membership.voters.len()
-            && current_nodes.symmetric_difference(&next_nodes).count() <= 1
             && membership.voters.contains(&self.voting.replica);
         assert!(is_valid, "{membership:?} cannot follow {:?}", self.get_membership());
         let can_vote = |voter: &ReplicaId| {

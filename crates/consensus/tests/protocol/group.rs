@@ -163,6 +163,8 @@ pub enum MemberRole {
     Learner,
     /// It replaces the node's other voter, if any.
     Voter,
+    /// It replaces the voter of the node with this index.
+    Replacement(u32),
     /// Every id of the node is removed.
     Removed,
 }
@@ -177,7 +179,8 @@ impl Group {
             membership.learners.push(id);
         } else {
             membership.voters.retain(is_elsewhere);
-            membership.voters.extend((role == MemberRole::Voter).then_some(id));
+            membership.voters.retain(|voter| role != MemberRole::Replacement(voter.node_index));
+            membership.voters.extend((role != MemberRole::Removed).then_some(id));
             membership.voters.sort();
         }
         self.update_raft(leader, |raft| raft.propose_membership(membership));

@@ -188,15 +188,16 @@ impl GroupModel {
             let roles = [
                 (!membership.has_member(id)).then_some(MemberRole::Learner),
                 (is_promotable && !membership.voters.contains(&id)).then_some(MemberRole::Voter),
-                // As in the product, a voter is removed only after its replacement is promoted.
+                // As in the product, a voter is not removed before its replacement is promoted.
                 (has_vote && membership.voters.len() > self.voter_count)
                     .then_some(MemberRole::Removed),
             ];
-            actions.extend(roles.into_iter().flatten().map(|role| Action::ChangeMembership {
-                leader,
-                member,
-                role,
-            }));
+            let leader_id = group.get_raft(leader).get_replica_id();
+            let replacements = (membership.voters.iter())
+                .filter(|voter| is_promotable && !has_vote && **voter != leader_id)
+                .map(|voter| MemberRole::Replacement(voter.node_index));
+            let roles = roles.into_iter().flatten().chain(replacements);
+            actions.extend(roles.map(|role| Action::ChangeMembership { leader, member, role }));
         }
     }
 

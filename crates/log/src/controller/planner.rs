@@ -187,16 +187,24 @@ impl<'a> Planner<'a> {
             if !group.is_moving && moving_count >= MAX_REPAIR_MOVES {
                 return None;
             } else if replicas.len() > replica_count {
-                let rank = |node: &&NodeId| self.rank_node(group.replicas, **node, **node);
-                let worst = group.replicas.iter().max_by_key(rank)?;
-                replicas.retain(|node| node != worst);
+                // The count changes in one step, because half of four voters can be in one zone.
+                while replicas.len() > replica_count {
+                    let rank = |node: &&NodeId| self.rank_node(&replicas, **node, **node);
+                    let worst = *replicas.iter().max_by_key(rank)?;
+                    replicas.retain(|node| *node != worst);
+                }
             } else if let Some(target) =
                 self.select_target(&replicas, leaving.map(|index| replicas[index]))
             {
                 match leaving {
                     Some(index) => replicas[index] = target,
-                    None if replicas.len() < replica_count => replicas.push(target),
-                    None => return None,
+                    None => {
+                        while replicas.len() < replica_count
+                            && let Some(target) = self.select_target(&replicas, None)
+                        {
+                            replicas.push(target);
+                        }
+                    }
                 }
             } else if let Some(dead) = self.find_unreplaceable_node(&replicas) {
                 replicas.retain(|node| *node != dead);

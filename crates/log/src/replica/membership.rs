@@ -1,13 +1,15 @@
 //! Moves a group's membership toward its placement in the cluster map.
 //!
-//! A node that should hold a replica asks to join. The leader adds it as a learner, promotes it
-//! once it has caught up, and then removes a voter that the placement omits. A learner replaces its
+//! A node that should hold a replica asks to join. The leader adds it as a learner, and once it has
+//! caught up replaces a voter that the placement omits with it. A learner replaces its
 //! node's earlier id, if any. A replica without a leader also asks to join, and learns from the reply
 //! that it was removed.
 //!
 //! # Invariants
 //!
-//! - A change adds, replaces or removes one voter at most, and a node has one voter at most.
+//! - A node has one voter at most.
+//! - A group of three or five voters does not pass through four or six, half of which could be in one
+//!   zone, unless the voter that leaves has the last intact files, or leads and has no successor.
 //! - A voter is removed only if a majority of the remaining voters is caught up.
 //! - A voter stays while every remaining one lags or has damaged files, unless an operator removed its
 //!   node.
@@ -28,6 +30,8 @@ const LEARNER_TIMEOUT_TICKS: u32 = 10 * TICKS_PER_SECOND as u32;
 /// A removed replica keeps its data until the remaining voters have had this long to learn of the
 /// removal. Until they do, they may need its vote.
 const REMOVAL_DELAY_TICKS: u64 = TICKS_PER_SECOND;
+/// A leaving leader that has not handed over in this time can need a new voter as its successor.
+const HANDOVER_TIMEOUT_TICKS: u64 = 2 * TICKS_PER_SECOND;
 
 /// The only member that is not a follower is the leader.
 fn is_caught_up(followers: &[FollowerView], member: ReplicaId) -> bool {
@@ -44,6 +48,7 @@ fn plan_membership(
     current: &Membership,
     placement: &[NodeId],
     followers: &[FollowerView],
+    awaits_handover: bool,
 ) -> Option<Membership> {
     let is_placed = |replica: ReplicaId| placement.contains(&replica.get_node());
     let find_follower =
@@ -54,13 +59,7 @@ fn plan_membership(
         next.learners.retain(|learner| *learner != replica);
         next
     };
-    let remove_voter = |replica: ReplicaId| {
-        let next = remove_member(replica);
-        let caught_up_count =
-            next.voters.iter().filter(|voter| is_caught_up(followers, **voter)).count();
-        (find_follower(replica).is_some() && caught_up_count >= next.get_majority_count())
-            .then_some(next)
-    };
+    let mut newcomers = Vec::new();
     for &replica in &current.learners {
         // A learner on the leader's node is an id that no longer runs.
         let Some(learner) = find_follower(replica) else { return Some(remove_member(replica)) };
@@ -84,13 +83,28 @@ fn plan_membership(
             *predecessor = replica;
             return Some(next);
         }
-        next.voters.push(replica);
-        return Some(next);
+        newcomers.push(replica);
     }
-    let mut surplus: Vec<_> =
-        current.voters.iter().copied().filter(|voter| !is_placed(*voter)).collect();
+    let mut next = current.clone();
+    next.learners.retain(|learner| !newcomers.contains(learner));
+    next.voters.extend(newcomers);
+    let mut surplus = current.voters.clone();
+    surplus.retain(|voter| !is_placed(*voter) && find_follower(*voter).is_some());
     surplus.sort_by_key(|voter| is_caught_up(followers, *voter));
-    surplus.into_iter().filter(|_| current.voters.len() > placement.len()).find_map(remove_voter)
+    for replica in surplus {
+        let remaining = next.voters.iter().copied().filter(|voter| *voter != replica);
+        let smaller = Membership { voters: remaining.collect(), ..next.clone() };
+        let caught_up = smaller.voters.iter().filter(|voter| is_caught_up(followers, **voter));
+        if next.voters.len() > placement.len() && caught_up.count() >= smaller.get_majority_count()
+        {
+            next = smaller;
+        }
+    }
+    let [count, next_count] = [current, &next].map(|membership| membership.voters.len());
+    let becomes_even = count >= 3 && count % 2 == 1 && next_count % 2 == 0;
+    let must_wait =
+        next_count < placement.len() || (next_count > placement.len() && awaits_handover);
+    (next != *current && !(becomes_even && must_wait)).then_some(next)
 }
 
 pub fn is_leaderless(raft: &RaftNode) -> bool {
@@ -103,11 +117,13 @@ pub struct MembershipPolicy {
     tick_count: u64,
     /// The tick at which the membership last changed or the leadership began.
     change_tick: u64,
+    /// The last tick at which the placement named this node, or this replica did not lead.
+    placed_tick: u64,
 }
 
 impl MembershipPolicy {
     pub fn new(group: GroupId) -> Self {
-        Self { group, tick_count: 0, change_tick: 0 }
+        Self { group, tick_count: 0, change_tick: 0, placed_tick: 0 }
     }
 
     pub fn record_change(&mut self) {
@@ -131,9 +147,15 @@ impl MembershipPolicy {
                 };
                 current.voters.iter().any(is_removed) && !next.voters.iter().any(is_intact)
             };
-            if let Some(next) = plan_membership(current, placement, &followers)
-                && !deletes_last_intact_copy(&next)
-            {
+            let awaits_handover = self.tick_count < self.placed_tick + HANDOVER_TIMEOUT_TICKS;
+            let plan = |placement| plan_membership(current, placement, &followers, awaits_handover);
+            let (mut next, mut all_nodes) = (plan(placement), raft.list_voter_nodes());
+            if next.as_ref().is_some_and(deletes_last_intact_copy) {
+                all_nodes.retain(|node| !placement.contains(node));
+                all_nodes.extend(placement);
+                next = plan(&all_nodes);
+            }
+            if let Some(next) = next {
                 self.propose_membership(raft, next);
             }
         }
@@ -141,6 +163,9 @@ impl MembershipPolicy {
 
     pub fn tick(&mut self, raft: &mut RaftNode, lane: &LaneInfo, peers: &mut Peers) {
         self.tick_count += 1;
+        if !raft.is_leader() || lane.get_placement(self.group).contains(&lane.get_node_id()) {
+            self.placed_tick = self.tick_count;
+        }
         self.advance_membership(raft, lane, peers);
         if !raft.is_leader() {
             self.change_tick = self.tick_count;
@@ -268,6 +293,16 @@ mod tests {
         nodes: &[u32],
         lagging: &[u32],
     ) -> Option<Vec<u32>> {
+        plan_voters_with(voters, learners, nodes, lagging, true)
+    }
+
+    fn plan_voters_with(
+        voters: &[u32],
+        learners: &[u32],
+        nodes: &[u32],
+        lagging: &[u32],
+        awaits_handover: bool,
+    ) -> Option<Vec<u32>> {
         let current = Membership {
             version: MembershipVersion::default(),
             voters: voters.iter().map(parse_id).collect(),
@@ -284,15 +319,34 @@ mod tests {
         };
         let followers: Vec<_> = voters[1..].iter().chain(learners).map(create_view).collect();
         let placement: Vec<_> = nodes.iter().map(|index| NodeId::new(Role::Log, *index)).collect();
-        let next = plan_membership(&current, &placement, &followers)?;
+        let next = plan_membership(&current, &placement, &followers, awaits_handover)?;
         Some(next.voters.iter().map(|id| id.node_index * 10 + id.incarnation).collect())
     }
 
     #[test]
-    fn promotes_a_replacement_before_removing_a_voter() {
+    fn replaces_a_voter_once_its_replacement_has_caught_up() {
         assert_eq!(plan_voters(&[11, 21, 31], &[42], &[1, 2, 4], &[42]), None);
-        assert_eq!(plan_voters(&[11, 21, 31], &[42], &[1, 2, 4], &[]), Some(vec![11, 21, 31, 42]));
+        assert_eq!(plan_voters(&[11, 21, 31], &[42], &[1, 2, 4], &[]), Some(vec![11, 21, 42]));
         assert_eq!(plan_voters(&[11, 21, 31, 42], &[], &[1, 2, 4], &[]), Some(vec![11, 21, 42]));
+    }
+
+    #[test]
+    fn changes_between_three_and_five_voters_in_one_step() {
+        let (three, five) = ([11, 21, 31], [11, 21, 31, 42, 52]);
+        assert_eq!(plan_voters(&three, &[42], &[1, 2, 3, 4, 5], &[]), None);
+        assert_eq!(plan_voters(&three, &[42, 52], &[1, 2, 3, 4, 5], &[52]), None);
+        assert_eq!(plan_voters(&three, &[42, 52], &[1, 2, 3, 4, 5], &[]), Some(five.into()));
+        assert_eq!(plan_voters(&five, &[], &[1, 2, 3], &[]), Some(three.into()));
+        assert_eq!(plan_voters(&five, &[], &[2, 3, 4], &[]), None);
+        assert_eq!(plan_voters(&five, &[], &[1, 2, 3, 4], &[]), Some(vec![11, 21, 31, 42]));
+    }
+
+    #[test]
+    fn a_leaving_leader_adds_a_fourth_voter_only_without_a_successor() {
+        let plan = |awaits_handover| {
+            plan_voters_with(&[11, 21, 31], &[42], &[2, 3, 4], &[], awaits_handover)
+        };
+        assert_eq!([true, false].map(plan), [None, Some(vec![11, 21, 31, 42])]);
     }
 
     #[test]

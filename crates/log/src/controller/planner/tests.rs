@@ -240,3 +240,13 @@ fn empties_a_drained_dead_node_beside_another_dead_node() {
         assert_eq!([0, 1, 4, 5, 6].map(|index| cluster.count_replicas(index)), [24; 5]);
     }
 }
+
+#[test]
+fn changes_a_replica_count_in_one_step() {
+    let mut cluster = Cluster::new(6);
+    for replica_count in [5, 3] {
+        cluster.map.replica_count = replica_count;
+        assert_eq!(cluster.start_moves(), MAX_REPAIR_MOVES);
+        cluster.plan_until_stable();
+    }
+}
