@@ -251,7 +251,7 @@ impl UncommittedResults {
         let (mut first_fault, mut input_index, mut summary) = (None, 0, None);
         let extras = self.get_extras();
         let mut effect_index = extras.effects.partition_point(|effects| effects.start < from);
-        let mut step_effects = Vec::new();
+        let (mut step_effects, mut branching_count) = (Vec::new(), 0);
         'entries: for entry in entries {
             let range = cursor - self.outputs_start..entry.outputs_end - self.outputs_start;
             let outputs = &self.outputs[range.start as usize..range.end as usize];
@@ -271,10 +271,13 @@ impl UncommittedResults {
                 && effects.start < entry.position.get_point()
             {
                 step_effects.reserve(effects.encoded.len() + 16);
+                let mut send_count = 0;
                 for effect in decode_sequence::<Effect<'_>>(&effects.encoded) {
                     let effect = effect.expect("the runtime encoded the effect");
+                    send_count += u32::from(matches!(effect, Effect::Send { .. }));
                     encode_into(&(input_index, effect), &mut step_effects);
                 }
+                branching_count += u32::from(send_count > 1);
                 (summary, effect_index) = (effects.timers.or(summary), effect_index + 1);
             }
             input_index += u32::from(entry.position.timer_count == 0);
@@ -303,7 +306,11 @@ impl UncommittedResults {
             },
             effects: StepEffects(&step_effects),
             input_digest: inputs.map(|entry| entry.input_digest).sum(),
-            timers: summary.map(|summary| StepTimers { timer_count, summary }),
+            timers: summary.map(|summary| StepTimers {
+                timer_count,
+                summary,
+                branching_count: Some(branching_count),
+            }),
         });
         last.position.get_point()
     }
@@ -403,6 +410,27 @@ mod tests {
         let ends = steps.iter().map(|step| step.unwrap().get_end());
         let ends = Vec::from_iter(ends.map(|end| (end.offset.0, end.timer_count)));
         assert_eq!(ends, [(1, 0), (1, 2), (2, 0)]);
+    }
+
+    #[test]
+    fn timers_that_each_send_one_message_do_not_branch() {
+        for (send_counts, expected) in [([1, 1, 1], 0), ([2, 1, 3], 2)] {
+            let mut results = UncommittedResults::new(create_position(0, 1));
+            // Two timers precede one input.
+            for (send_count, (offset, timer_count)) in
+                send_counts.into_iter().zip([(0, 1), (0, 2), (1, 0)])
+            {
+                let mut effects = Vec::new();
+                let send = Effect::Send { app: "fees", key: "shop", data: b"" };
+                (0..send_count).for_each(|_| encode_into(&send, &mut effects));
+                results.record_effects(effects, Some(TimerSummary::default()));
+                let position = Position { timer_count, ..create_position(offset, 1) };
+                results.record_transaction(position, InputDigest::default());
+            }
+            let steps = encode_steps(&results, InputOffset(0));
+            let counts = steps.iter().map(|step| step.unwrap().count_branching_transactions());
+            assert_eq!(Vec::from_iter(counts), [expected]);
+        }
     }
 
     #[test]

@@ -139,7 +139,7 @@ impl Router {
             route.is_woken &= !is_committed;
             if is_committed && route.message_count > 0 && workload.has_waiting_inputs() {
                 // While other inputs wait, each that branches counts as one of those.
-                let other_count = step.effects.count_branching_inputs() as u32;
+                let other_count = step.count_branching_transactions() as u32;
                 let consumed_count = step.input_count.saturating_sub(other_count);
                 route.message_count = route.message_count.saturating_sub(consumed_count);
             }

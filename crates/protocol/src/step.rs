@@ -114,6 +114,12 @@ impl<'a> Step<'a> {
         FoldPoint { offset: InputOffset(offset), timer_count }
     }
 
+    /// Returns the number of transactions that send more than one message.
+    pub fn count_branching_transactions(&self) -> u64 {
+        let reported = self.timers.and_then(|timers| timers.branching_count);
+        reported.map_or_else(|| self.effects.count_branching_inputs(), u64::from)
+    }
+
     /// Returns the offsets of the inputs that the step reads: those that it consumes, and the next
     /// one if it ends among the timers before that.
     #[inline]
@@ -146,7 +152,7 @@ impl<'a> StepEffects<'a> {
     }
 
     /// Returns the number of inputs that send more than one message.
-    pub fn count_branching_inputs(self) -> u64 {
+    fn count_branching_inputs(self) -> u64 {
         let sends =
             self.decode().flatten().filter(|(_, effect)| matches!(effect, Effect::Send { .. }));
         let (mut count, mut previous, mut counted) = (0, None, None);

@@ -57,4 +57,8 @@ pub struct StepTimers {
     pub timer_count: u32,
     /// The timers at the resulting position.
     pub summary: TimerSummary,
+    /// The transactions that send more than one message. The step's effects do not show that, because
+    /// the timers before an input have its index. `None` from an agent before format version 4.
+    #[serde(default, with = "crate::version::since_v4")]
+    pub branching_count: Option<u32>,
 }

@@ -74,7 +74,7 @@ impl StepDemand {
             start: step.expected.get_point(),
             input_end: step.get_input_range().end,
             channels,
-            branching_count: step.effects.count_branching_inputs(),
+            branching_count: step.count_branching_transactions(),
             adds_timer_rows: row_change > 0,
         })
     }
