@@ -22,6 +22,12 @@ A late dismissal closed faults that followed it, and a retried redrive copied an
 Such a retry must continue an unfinished attempt, so its key cannot be used up at its start. A redrive or a dismissal with
 a key therefore ends with `CompleteRedrive`, and later attempts only return its counts.
 
+An attempt selects its faults before it looks for that completion, so a delayed one closes no later fault.
+
+An entry of version 3 cannot hold the expected state, so until version 4 the leader compares it before it proposes. It
+makes the client retry while another change of the application is proposed and not applied. A leader of release 0.3 does
+not check.
+
 A model's independent test of this fix found two gaps.
 
 - A deployment took its expected state after its dry run, so a `PUT` of 22 s undid a rollback that had succeeded in its
@@ -37,20 +43,25 @@ A model's independent test of this fix found two gaps.
 |---|---|
 | Read the expected state first | A gateway that is cut off completes that read after the later change |
 | Make every conflict final | A cached map lags, so a command that follows another would sometimes fail |
-| Check on the leader, without a format version | The later change can be proposed and not yet applied |
+| Check only on the leader | Concurrent changes of one application would have to take turns |
 | Let Python retry a rollback with only the header | A gateway of release 0.3 ignores it and would act twice. It refuses the parameter `idempotent`, so the client knows |
 
 **What remains.** A request that is delayed before it reaches a gateway, and of which no attempt has succeeded, looks like
-a new one. Its caller has seen an unknown outcome, and settles it by repeating the request with the same key. After
-an attempt of a redrive or a dismissal that stopped halfway, the retry acts on the faults that are open by then, and counts
-only those. Before version 4, a delayed rollback or directive can still undo a later change, which the expected failure
-`a_delayed_skip_ends_no_later_pause_before_version_4` shows.
+a new one. The cluster cannot fix that: a `resume` that a proxy holds past a `pause`, and one that is sent after that
+`pause`, arrive as the same bytes in the same order, and the second must succeed. Only a new precondition from each HTTP
+caller would separate them. The caller has seen an unknown outcome, and settles it by repeating the request with the same
+key. `a_request_that_a_proxy_delays_ends_no_later_pause` is the expected failure.
+
+After an attempt of a redrive or a dismissal that stopped halfway, the retry acts on the faults that are open by then. That
+is correct for a call that has not returned, but the retry counts only those. A workload that the first attempt finished is no
+longer listed, so exact counts need each shard to store them for each key. That was not built.
+`the_retry_of_an_unfinished_redrive_counts_both_attempts` is the expected failure.
 
 **Cost.** Two more reads of the metadata group for each deployment, and about 40 bytes of its state for each change.
 
 **Tests.** `a_repeated_idempotency_key_has_no_further_effect`, `a_late_transmission_does_not_undo_a_later_change`,
 `a_dry_run_does_not_undo_a_later_rollback`, `a_gateway_refuses_a_delayed_request_that_was_overtaken`,
-`changes_are_safe_to_repeat_before_version_4`, and in
+`changes_are_safe_to_repeat_before_version_4`, `a_delayed_skip_ends_no_later_pause_before_version_4`, and in
 Python `test_a_late_attempt_of_resume_does_not_end_a_later_pause`, `test_retries_a_release_once_when_its_response_is_lost`,
 `test_a_late_attempt_of_a_dismissal_does_not_close_a_later_fault` and
 `test_an_older_gateway_receives_no_retry_of_a_rollback`.

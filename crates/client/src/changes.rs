@@ -111,7 +111,7 @@ impl Client {
         change: &Change,
     ) -> Result<Arc<ClusterMap>, Error> {
         let (change_id, mut map) = (self.compute_change_id(context, change), context.map.clone());
-        // From version 4 on, the metadata group compares the deployments when it applies the change.
+        // Before version 4, the metadata leader can be of release 0.3, which ignores `expected`.
         if map.active_version < FormatVersion::V4
             && let Change::Deploy { app, .. } | Change::Promote { app, .. } = change
             && (context.checked_deployment.is_some() || !self.is_within_retry_window(context))
@@ -125,12 +125,10 @@ impl Client {
             }
         }
         loop {
-            let expected = ExpectedState::from_map(&map, change)
-                .filter(|_| map.active_version >= FormatVersion::V4)
-                .map(|state| ExpectedState {
-                    deployment: context.checked_deployment.unwrap_or(state.deployment),
-                    ..state
-                });
+            let expected = ExpectedState::from_map(&map, change).map(|state| ExpectedState {
+                deployment: context.checked_deployment.unwrap_or(state.deployment),
+                ..state
+            });
             let (actor, copy) = (context.actor.clone(), Box::new(change.clone()));
             let request = MetadataRequest::Change { change_id, actor, change: copy, expected };
             map = match self.request_metadata(request).await? {

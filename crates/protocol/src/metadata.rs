@@ -25,7 +25,7 @@ pub enum MetadataRequest {
         /// The token name that a gateway acts for. Ignored from other peers.
         actor: Option<String>,
         change: Box<Change>,
-        #[serde(default, with = "crate::version::since_v4")]
+        #[serde(default, with = "crate::version::optional_since_v4")]
         expected: Option<ExpectedState>,
     },
     /// Returns `Deployment`. Shard leaders use it to install deployments.

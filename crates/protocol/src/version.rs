@@ -143,6 +143,22 @@ define_field_module!(since_v2, V2);
 define_field_module!(since_v3, V3);
 define_field_module!(since_v4, V4);
 
+/// Like [`since_v4`], but also a lossless encoding omits the field, which an older peer can do without.
+pub(crate) mod optional_since_v4 {
+    use serde::{Serialize, Serializer};
+
+    pub use super::since_v4::deserialize;
+    use super::{FormatVersion, Scope, since_v4};
+
+    pub fn serialize<T: Serialize, S: Serializer>(
+        value: &Option<T>,
+        serializer: S,
+    ) -> Result<S::Ok, S::Error> {
+        let is_sent = Scope::get_current().version >= FormatVersion::V4;
+        since_v4::serialize(&value.as_ref().filter(|_| is_sent), serializer)
+    }
+}
+
 /// For a field that reports a version. A peer receives at most the version of its connection,
 /// since it cannot decode a later one.
 pub(crate) mod reported {

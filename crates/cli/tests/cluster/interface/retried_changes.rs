@@ -242,9 +242,7 @@ async fn changes_are_safe_to_repeat_before_version_4() -> anyhow::Result<()> {
     Ok(())
 }
 
-/// A known issue: version 3 has no expected state.
 #[tokio::test]
-#[should_panic(expected = "the delayed skip ended a later pause")]
 async fn a_delayed_skip_ends_no_later_pause_before_version_4() {
     let _permit = acquire_cluster_permit().await;
     let directory = tempfile::tempdir().unwrap();
@@ -257,4 +255,38 @@ async fn a_delayed_skip_ends_no_later_pause_before_version_4() {
     client.pause_workloads("echo", Some("a"), None).await.unwrap();
     tokio::time::sleep(Duration::from_millis(1100)).await;
     assert!(skip.await.is_err(), "the delayed skip ended a later pause");
+}
+
+/// A known issue: nothing tells this request from one that its caller sends after the pause.
+#[tokio::test]
+#[should_panic(expected = "the delayed request ended a later pause")]
+async fn a_request_that_a_proxy_delays_ends_no_later_pause() {
+    let fixture = Fixture::start_bank("").await;
+    let request = fixture.build_request("POST /v1/apps/bank/resume");
+    let delayed = request.header("Idempotency-Key", "k1").body("{}");
+    fixture.run_checked("pause bank").await;
+    Reply::fetch(delayed).await;
+    let client = Client::connect(fixture.cluster.get_client_config()).await.unwrap();
+    let app = client.find_application("bank").await.unwrap();
+    let status = client.describe_application(app).await.unwrap();
+    assert!(status.is_paused, "the delayed request ended a later pause");
+}
+
+/// A known issue: only a finished attempt records its counts.
+#[tokio::test]
+#[should_panic(expected = "the retry omits the first attempt's input")]
+async fn the_retry_of_an_unfinished_redrive_counts_both_attempts() {
+    let fixture = Fixture::start().await;
+    fixture.append("!").await;
+    fixture.wait_until_processed().await;
+    // The copy waits, so it is no new fault.
+    fixture.run_checked("pause echo").await;
+    let client = Client::connect(fixture.cluster.get_client_config()).await.unwrap();
+    let (keyed_client, selection) = (client.with_idempotency_key(b"k1"), Default::default());
+    // These are the effects of an attempt that stops before it records its completion.
+    let start = Change::RecordRedrive { app: "echo".into(), key: None, is_dismissal: false };
+    keyed_client.apply_change(start, None).await.unwrap();
+    assert_eq!(client.redrive_faults("echo", &selection, None).await.unwrap().input_count, 1);
+    let summary = keyed_client.redrive_faults("echo", &selection, None).await.unwrap();
+    assert_eq!(summary.input_count, 1, "the retry omits the first attempt's input");
 }
