@@ -29,7 +29,8 @@ use crate::{
 const ABORT_PREFIX: &[u8] = b"tailfold:abort:";
 /// The record before the reason can have this prefix and a longer message, which is never stored.
 const DETAIL_PREFIX: &[u8] = b"tailfold:detail:";
-/// From version 2, this reason means that the guest reached its own maximum memory.
+/// From version 2, this reason means that the guest reached its own maximum memory. From version 4,
+/// it does so only after a refused `memory.grow` in the same call, because a reason can repeat an input.
 pub const OUT_OF_MEMORY_REASON: &str = "tailfold:out-of-memory";
 const MAX_ABORT_REASON_BYTES: usize = 1024;
 const ARGUMENT_CHUNK_BYTES: usize = 16 << 10;
@@ -141,6 +142,8 @@ pub struct CallContext {
     /// The undo cursor when the call ended.
     pub undo_cursor: u32,
     pub effects: EffectContext,
+    /// Whether a `memory.grow` has exceeded the module's own maximum.
+    pub has_refused_growth: bool,
 }
 
 impl CallContext {
@@ -237,6 +240,7 @@ impl Call {
                 undo_log: UndoLog::new()?,
                 undo_cursor: 0,
                 effects: EffectContext::default(),
+                has_refused_growth: false,
             }),
         };
         context.transcript.extend_from_slice(header);
@@ -244,6 +248,7 @@ impl Call {
         context.argument_range = header.len()..context.transcript.len();
         context.next_chunk_start = None;
         context.output_count = 0;
+        context.has_refused_growth = false;
         context.budget = budget;
         Ok(Self(Some(context)))
     }
@@ -301,6 +306,9 @@ impl ResourceLimiter for HostState {
         // All instances share the undo arena.
         if desired <= maximum && (current, desired, maximum) != (0, ARENA_BYTES, ARENA_BYTES) {
             check_monitor(|monitor| monitor.reserve_memory(desired))?;
+        }
+        if let Some(context) = &mut self.context {
+            context.has_refused_growth |= desired > maximum;
         }
         // Growth past the module's own maximum returns -1, as WebAssembly specifies.
         Ok(desired <= maximum)

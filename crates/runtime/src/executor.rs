@@ -202,7 +202,9 @@ impl Executor {
         let fault = match fault {
             Fault::Abort(reason)
                 if reason == OUT_OF_MEMORY_REASON
-                    && call.budget.sandbox_version >= FormatVersion::V2 =>
+                    && call.budget.sandbox_version >= FormatVersion::V2
+                    && (call.budget.sandbox_version < FormatVersion::V4
+                        || call.has_refused_growth) =>
             {
                 Fault::Memory(memory_bytes as u64)
             }

@@ -185,10 +185,12 @@ pub(super) fn diagnose_old_rules(report: &ApplicationReport) -> Option<Problem> 
     report.health.as_ref()?.has_old_rules.then(|| {
         Problem::new(
             format!(
-                "{name} runs under the rules of an earlier release: its timers depend on processing \
-                 lag, and a rejected message is not a fault."
+                "{name} runs under the rules of an earlier release, so it lacks the later \
+                 fixes of timers, faults and migrations."
             ),
-            format!("Deploy it again, with the same module or another: `tailfold deploy {name} MODULE`."),
+            format!(
+                "Deploy it again, with the same module or another: `tailfold deploy {name} MODULE`."
+            ),
         )
     })
 }

@@ -42,6 +42,7 @@ use crate::{
     history::WorkloadHistory,
 };
 
+const DEFAULT_INPUT_LIMIT: u64 = 1000;
 /// How long the dry run waits for the inputs that were acknowledged before it.
 const PROCESSING_TIMEOUT: Duration = Duration::from_secs(2);
 const POLL_INTERVAL: Duration = Duration::from_millis(50);
@@ -167,7 +168,7 @@ async fn list_deployments(
     client.list_deployments(shard, app).await
 }
 
-/// Folds up to `input_limit` of the latest inputs on the candidate, and migrates the latest state.
+/// Folds the latest inputs on the candidate, and migrates the latest state.
 async fn check_workload(
     plan: &Plan,
     ListedWorkload { auditor, source, info }: &ListedWorkload,
@@ -184,7 +185,10 @@ async fn check_workload(
         return Err(Error::Unavailable(message.into()).into());
     }
     let end = history.range.end;
-    let requested_start = InputOffset(end.0.saturating_sub(input_limit));
+    let mut requested_start = InputOffset(end.0.saturating_sub(input_limit));
+    if input_limit >= DEFAULT_INPUT_LIMIT {
+        requested_start = requested_start.min(info.snapshot_offset);
+    }
     let available_start = if is_sampled { history.first_offset } else { info.snapshot_offset };
     history.range.start = requested_start.max(available_start);
 

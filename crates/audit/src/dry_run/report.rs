@@ -35,7 +35,8 @@ pub struct DryRunOptions {
     pub keys: Vec<String>,
     /// The number of workloads, those with the most inputs, whose outputs are compared.
     pub workload_limit: usize,
-    /// The number of latest inputs to replay in each workload.
+    /// The number of latest inputs to replay in each workload. Unless it is below the default, all
+    /// inputs since the workload's last snapshot are replayed too.
     pub input_limit: u64,
     /// Ends the scan soon after a finding that these allowances refuse.
     pub stops_unless: Option<Allowances>,
@@ -49,7 +50,7 @@ impl Default for DryRunOptions {
             canary: None,
             keys: Vec::new(),
             workload_limit: 100,
-            input_limit: 1000,
+            input_limit: super::DEFAULT_INPUT_LIMIT,
             stops_unless: None,
         }
     }

@@ -9,7 +9,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use tailfold_protocol::{
     InputOffset,
     effect::{InputCause, TimerId},
-    fault::FaultKind,
+    fault::{FaultKind, SKIP_REASON},
     records::InputRecord,
 };
 use tailfold_runtime::{LossCheck, Program, RuntimeError, Workload};
@@ -42,6 +42,8 @@ pub struct Trial {
     /// The offsets at which the candidate can start, with the programs between that state and it.
     paths: BTreeMap<InputOffset, Vec<Program>>,
     report: DryRunReport,
+    /// Whether a committed transaction of the period has exceeded the memory limit.
+    has_full_baseline: bool,
 }
 
 impl Trial {
@@ -60,7 +62,7 @@ impl Trial {
         let (key, program) = (history.source.key.clone(), plan.candidate.clone());
         let job = history.prepare_replay().await?.add_step(move |baseline| {
             let (candidate, report) = (Candidate::Unmigrated, DryRunReport::default());
-            Ok(Self { key, baseline, program, candidate, paths, report })
+            Ok(Self { key, baseline, program, candidate, paths, report, has_full_baseline: false })
         });
         let reader = history.create_reader(range, false);
         let committed = history.committed;
@@ -71,7 +73,11 @@ impl Trial {
     }
 
     /// Returns the real state at the end of the period, and the findings about its inputs.
-    pub fn finish_replay(self) -> (Replay, DryRunReport) {
+    pub fn finish_replay(mut self) -> (Replay, DryRunReport) {
+        // A state that fills the memory reaches the limit at another input in each module.
+        if self.has_full_baseline {
+            self.report.new_faults.retain(|fault| !is_memory_fault(&fault.reason));
+        }
         (self.baseline, self.report)
     }
 
@@ -93,6 +99,8 @@ impl Trial {
                 }
             }
             self.baseline.apply_input(input, committed)?;
+            self.has_full_baseline |=
+                self.baseline.list_rejections().any(|(_, reason)| is_memory_fault(reason));
             self.compare_input(input).map(|()| true)
         })
     }
@@ -148,12 +156,7 @@ impl Trial {
         let Some((timer_id, kind, reason)) = find_new_fault(baseline, candidate, input) else {
             return Ok(());
         };
-        // A state that fills the memory reaches the limit at another input in each module.
-        let limit_bytes = self.program.get_deployment().limits.memory_bytes;
-        let was_nearly_full = 2 * baseline.workload.get_memory_bytes() as u64 > limit_bytes;
-        if !(was_nearly_full && reason.starts_with("memory limit"))
-            && report.new_faults.len() < MAX_LISTED_COUNT
-        {
+        if report.new_faults.len() < MAX_LISTED_COUNT {
             // The detail is that of the last transaction.
             let detail = candidate.workload.get_fault_detail().filter(|_| timer_id.is_none());
             report.new_faults.push(NewFault {
@@ -168,6 +171,12 @@ impl Trial {
         }
         Ok(())
     }
+}
+
+/// Includes the skip of a transaction that exceeded the memory limit.
+fn is_memory_fault(reason: &str) -> bool {
+    let skipped = reason.strip_prefix(SKIP_REASON).and_then(|rest| rest.strip_prefix(": "));
+    skipped.unwrap_or(reason).starts_with("memory limit exceeded")
 }
 
 /// Returns the first fault of `candidate` in `input` or in a timer before it that `baseline` does

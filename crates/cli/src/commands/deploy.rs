@@ -37,7 +37,8 @@ pub struct Arguments {
     /// The number of workloads, those with the most inputs, whose outputs the dry run compares
     #[arg(long, value_name = "N", requires = "dry_run", default_value_t = DryRunOptions::default().workload_limit)]
     workloads: usize,
-    /// The number of latest inputs that the dry run replays in each workload
+    /// The number of latest inputs that the dry run replays in each workload. Unless it is below the
+    /// default, it also replays all since the last snapshot
     #[arg(long, value_name = "N", requires = "dry_run", default_value_t = DryRunOptions::default().input_limit)]
     inputs: u64,
     #[command(flatten)]

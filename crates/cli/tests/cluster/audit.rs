@@ -335,6 +335,19 @@ async fn dry_run_reports_differences_and_deploys_nothing() -> Result<()> {
     Ok(())
 }
 
+#[tokio::test(flavor = "multi_thread")]
+async fn the_dry_run_folds_every_input_since_the_snapshot() -> Result<()> {
+    let _permit = acquire_cluster_permit().await;
+    let tuning = "--tuning agent.min_snapshot_interval_inputs=100000";
+    let mut merchant = Merchant::start(tuning).await?;
+    merchant.append_payments(1050).await?;
+    merchant.wait_for_processing().await?;
+    let (source, options) = (build_upgraded_ledger().into(), DryRunOptions::default());
+    let report = merchant.auditor.run_candidate(&merchant.client, APP, source, options).await?;
+    assert_eq!((report.input_count, report.omitted_inputs.unselected_count), (1050, 0));
+    Ok(())
+}
+
 /// Large inputs shorten the reads of inputs, and large outputs shorten the reads of outputs.
 #[tokio::test(flavor = "multi_thread")]
 async fn replays_large_records_and_inputs_without_outputs() -> Result<()> {

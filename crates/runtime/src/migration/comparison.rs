@@ -1,7 +1,7 @@
 //! Finds the values of an exported state that another one lacks or has changed.
 //!
-//! Added fields are no loss. Neither is another order of an array, because a hash set or a heap
-//! has a different order after each import. Only the parts whose text differs are parsed.
+//! Added fields are no loss. The order of an array is left to `order`, because a hash set has a
+//! different one after each import. Only the parts whose text differs are parsed.
 
 use std::{
     borrow::Cow,
@@ -25,7 +25,7 @@ pub enum Excerpt {
 }
 
 impl Excerpt {
-    fn from_json(value: &RawValue) -> Self {
+    pub(super) fn from_json(value: &RawValue) -> Self {
         let text = value.get();
         if text.len() <= MAX_EXCERPT_BYTES {
             return Self::Json(value.to_owned());
@@ -49,16 +49,16 @@ pub struct LostValue {
 
 /// A field name, which is copied only if it has an escape sequence.
 #[derive(PartialEq, Eq, PartialOrd, Ord, Deserialize)]
-struct Name<'a>(#[serde(borrow)] Cow<'a, str>);
+pub(super) struct Name<'a>(#[serde(borrow)] pub Cow<'a, str>);
 
 /// One level of a JSON value.
-enum Node<'a> {
+pub(super) enum Node<'a> {
     Object(BTreeMap<Name<'a>, &'a RawValue>),
     Array(Vec<&'a RawValue>),
     Scalar(&'a str),
 }
 
-fn parse_node(value: &RawValue, depth: usize) -> Node<'_> {
+pub(super) fn parse_node(value: &RawValue, depth: usize) -> Node<'_> {
     let text = value.get();
     let node = match text.as_bytes()[0] {
         b'{' if depth < MAX_DEPTH => serde_json::from_str(text).map(Node::Object).ok(),
@@ -172,7 +172,7 @@ impl Comparison {
     }
 }
 
-fn format_pointer(segments: &[(String, bool)]) -> String {
+pub(super) fn format_pointer(segments: &[(String, bool)]) -> String {
     let escape_name = |name: &str| name.replace('~', "~0").replace('/', "~1");
     segments.iter().fold(String::new(), |pointer, (name, _)| pointer + "/" + &escape_name(name))
 }
@@ -185,12 +185,8 @@ fn list_unmatched_elements(
 ) -> (Vec<usize>, Vec<usize>) {
     let mut names = HashSet::new();
     let mut record_name = |name: &str| names.contains(name) || names.insert(name.to_owned());
-    let before: Vec<_> =
-        before.iter().map(|value| hash_value(value, depth, &mut record_name)).collect();
-    let after: Vec<_> = after
-        .iter()
-        .map(|value| hash_value(value, depth, &mut |name| names.contains(name)))
-        .collect();
+    let before = hash_values(before, depth, false, &mut record_name);
+    let after = hash_values(after, depth, false, &mut |name| names.contains(name));
     let list_surplus = |hashes: &[u64], others: &[u64]| {
         let mut counts = HashMap::<_, usize>::with_capacity(others.len());
         others.iter().for_each(|&hash| *counts.entry(hash).or_default() += 1);
@@ -205,19 +201,37 @@ fn list_unmatched_elements(
     (lost, replacements)
 }
 
-/// Hashes `value` without the order of its arrays and the fields for which `is_included` fails.
-fn hash_value(value: &RawValue, depth: usize, is_included: &mut dyn FnMut(&str) -> bool) -> u64 {
+/// Hashes each of `values` without the fields for which `is_included` fails. The order of their
+/// arrays counts only if `is_ordered`.
+pub(super) fn hash_values(
+    values: &[&RawValue],
+    depth: usize,
+    is_ordered: bool,
+    is_included: &mut dyn FnMut(&str) -> bool,
+) -> Vec<u64> {
+    values.iter().map(|value| hash_value(value, depth, is_ordered, is_included)).collect()
+}
+
+fn hash_value(
+    value: &RawValue,
+    depth: usize,
+    is_ordered: bool,
+    is_included: &mut dyn FnMut(&str) -> bool,
+) -> u64 {
     let mut hasher = DefaultHasher::new();
     match parse_node(value, depth) {
         Node::Scalar(text) => text.hash(&mut hasher),
         Node::Array(elements) => {
-            let hashes = elements.iter().map(|element| hash_value(element, depth + 1, is_included));
-            hashes.fold(0, u64::wrapping_add).hash(&mut hasher);
+            let hashes = hash_values(&elements, depth + 1, is_ordered, is_included);
+            match is_ordered {
+                true => hashes.hash(&mut hasher),
+                false => hashes.into_iter().fold(0, u64::wrapping_add).hash(&mut hasher),
+            }
         }
         Node::Object(fields) => {
             for (Name(name), field) in fields {
                 if is_included(&name) {
-                    (name, hash_value(field, depth + 1, is_included)).hash(&mut hasher);
+                    (name, hash_value(field, depth + 1, is_ordered, is_included)).hash(&mut hasher);
                 }
             }
         }

@@ -7,14 +7,22 @@
 //! - The old module imports the new export, and then has every value again. This covers the default
 //!   of a field in each item of a collection, and encodings that are not JSON.
 //!
+//! From sandbox version 4, another order of an array is a loss too, unless the array is a set. So is
+//! a value that the old module's `query` shows and its export omits.
+//!
 //! See journal/migration-check.md.
 
 use std::{collections::BTreeSet, fmt};
 
+use serde::de::IgnoredAny;
 use tailfold_module::format::Entry;
+use tailfold_protocol::version::FormatVersion;
 
-use super::{LostValue, Migration, list_losses};
-use crate::{RuntimeError, instance::Instance};
+use super::{
+    LostValue, Migration, list_losses,
+    order::{Reordering, build_probe, count_elements, list_reorderings},
+};
+use crate::{Program, RuntimeError, instance::Instance};
 
 const MAX_SHOWN_PATH_BYTES: usize = 100;
 
@@ -58,18 +66,22 @@ impl fmt::Display for StateLoss {
 }
 
 impl Migration<'_> {
-    /// Compares `state`, the source's export, with that of `imported`, which is left unchanged.
+    /// Compares `state`, the export of `instance`, with that of `imported`. Leaves both unchanged.
     pub(super) fn find_loss(
         &mut self,
+        instance: &mut Instance,
         state: &[u8],
         imported: &mut Instance,
         timer_count: usize,
     ) -> Result<Option<StateLoss>, RuntimeError> {
         let timer_count = if self.target.has_timer_handler() { 0 } else { timer_count };
-        let (values, export_failure) = match self.list_lost_values(state, imported)? {
+        let (mut values, export_failure) = match self.list_lost_values(state, imported)? {
             Ok(values) => (values, None),
             Err(reason) => (Vec::new(), Some(reason)),
         };
+        if values.is_empty() && self.get_target_limits().sandbox_version >= FormatVersion::V4 {
+            values = self.list_omitted_values(instance, state, imported)?;
+        }
         let has_loss = !values.is_empty() || timer_count > 0 || export_failure.is_some();
         Ok(has_loss.then_some(StateLoss { values, timer_count, export_failure }))
     }
@@ -90,13 +102,27 @@ impl Migration<'_> {
             Ok(after) => after,
             Err(fault) => return Ok(Err(format!("export_state failed: {fault}"))),
         };
-        if list_losses(before, &after, None).is_empty() {
-            return Ok(Ok(Vec::new()));
+        let mut losses = self.list_changed_values(before, &after, imported.get_memory_bytes())?;
+        if losses.is_empty() && self.get_target_limits().sandbox_version >= FormatVersion::V4 {
+            losses.extend(self.find_reordered_list(before, &after)?);
+        }
+        Ok(Ok(losses))
+    }
+
+    /// `after` is the export of a target instance with `memory_bytes`.
+    fn list_changed_values(
+        &mut self,
+        before: &[u8],
+        after: &[u8],
+        memory_bytes: usize,
+    ) -> Result<Vec<LostValue>, RuntimeError> {
+        if list_losses(before, after, None).is_empty() {
+            return Ok(Vec::new());
         }
         let initial = self.export_source_instance(self.source.create_instance()?)?;
-        let mut losses = list_losses(before, &after, initial.as_deref());
+        let mut losses = list_losses(before, after, initial.as_deref());
         if !losses.is_empty()
-            && let Some(restored) = self.restore_source_state(after, imported.get_memory_bytes())?
+            && let Some(restored) = self.restore_source_state(after, memory_bytes)?
         {
             let unrestored = list_losses(before, &restored, initial.as_deref());
             losses.retain(|loss| unrestored.iter().any(|other| other.path == loss.path));
@@ -104,22 +130,101 @@ impl Migration<'_> {
                 losses = unrestored;
             }
         }
-        Ok(Ok(losses))
+        Ok(losses)
+    }
+
+    /// Returns the values of the source's `query` that `imported` lacks because `state` does. A module
+    /// that merely answers in another form has none, since the source then restores its own answer.
+    fn list_omitted_values(
+        &mut self,
+        instance: &mut Instance,
+        state: &[u8],
+        imported: &mut Instance,
+    ) -> Result<Vec<LostValue>, RuntimeError> {
+        let (source, target) = (self.source, self.target);
+        let before = self.query_json(source, instance)?.filter(|answer| answer != state);
+        let Some(before) = before.filter(|_| source.get_module().has_entry(Entry::ImportState))
+        else {
+            return Ok(Vec::new());
+        };
+        let after = self.query_json(target, imported)?;
+        if after.is_some_and(|after| list_losses(&before, &after, None).is_empty()) {
+            return Ok(Vec::new());
+        }
+        let Ok(mut copy) = self.import_state(source, state, 0)? else { return Ok(Vec::new()) };
+        let Some(restored) = self.query_json(source, &mut copy)? else { return Ok(Vec::new()) };
+        let initial = self.query_json(source, &mut source.create_instance()?)?;
+        Ok(list_losses(&before, &restored, initial.as_deref()))
+    }
+
+    /// Returns `None` unless `instance`, which runs `program`, answers an empty query with JSON. Other
+    /// answers can differ in their order alone.
+    fn query_json(
+        &mut self,
+        program: &Program,
+        instance: &mut Instance,
+    ) -> Result<Option<Vec<u8>>, RuntimeError> {
+        if !program.get_module().has_entry(Entry::Query) {
+            return Ok(None);
+        }
+        let answer = self.read_state(instance, Entry::Query)?.ok();
+        Ok(answer.filter(|text| serde_json::from_slice::<IgnoredAny>(text).is_ok()))
+    }
+
+    /// Returns an array of `before` that has another order in `after` and is no set.
+    fn find_reordered_list(
+        &mut self,
+        before: &[u8],
+        after: &[u8],
+    ) -> Result<Option<LostValue>, RuntimeError> {
+        let reorderings = list_reorderings(before, after);
+        for mut arrays in reorderings.chunk_by(|left, right| left.level == right.level) {
+            if self.are_sets(before, after, arrays)? {
+                continue;
+            }
+            while arrays.len() > 1 {
+                let (first, second) = arrays.split_at(arrays.len() / 2);
+                arrays = if self.are_sets(before, after, first)? { second } else { first };
+            }
+            let initial = self.export_source_instance(self.source.create_instance()?)?;
+            return Ok(Some(arrays[0].describe_loss(initial.as_deref())));
+        }
+        Ok(None)
+    }
+
+    /// Returns whether an import drops a repeated element from each of `arrays`, which have one level.
+    /// The source decides if it can import a state, and otherwise the target.
+    fn are_sets(
+        &mut self,
+        before: &[u8],
+        after: &[u8],
+        arrays: &[Reordering<'_>],
+    ) -> Result<bool, RuntimeError> {
+        let (program, state) = match self.source.get_module().has_entry(Entry::ImportState) {
+            true => (self.source, before),
+            false => (self.target, after),
+        };
+        let Ok(mut instance) = self.import_state(program, &build_probe(before, arrays), 0)? else {
+            return Ok(false);
+        };
+        let Ok(exported) = self.export_state(&mut instance)? else { return Ok(false) };
+        let [count, full_count] =
+            [&exported, state].map(|text| count_elements(text, arrays[0].level));
+        Ok(count.is_some_and(|count| Some(count + arrays.len()) <= full_count))
     }
 
     /// Migrates `state`, the export of a target instance with `memory_bytes`, back to the source, and
     /// returns the source's export. Returns `None` if that fails.
     fn restore_source_state(
         &mut self,
-        state: Vec<u8>,
+        state: &[u8],
         memory_bytes: usize,
     ) -> Result<Option<Vec<u8>>, RuntimeError> {
         if !self.source.get_module().has_entry(Entry::ImportState) {
             return Ok(None);
         }
         let mut reversal = Migration::new(self.target, self.source, self.key);
-        let restored = reversal.import_state(&state, memory_bytes)?;
-        drop(state);
+        let restored = reversal.import_state(self.source, state, memory_bytes)?;
         self.gas_used += reversal.gas_used;
         restored.map_or(Ok(None), |instance| self.export_source_instance(instance))
     }

@@ -5,6 +5,7 @@
 
 mod comparison;
 mod loss;
+mod order;
 
 use tailfold_module::format::Entry;
 use tailfold_protocol::{deployment::GuestLimits, version::FormatVersion};
@@ -108,12 +109,12 @@ impl<'a> Migration<'a> {
             Ok(state) => state,
             Err(fault) => return fail(format!("export_state failed: {fault}")),
         };
-        let mut imported = match self.import_state(&state, memory_bytes)? {
+        let mut imported = match self.import_state(target, &state, memory_bytes)? {
             Ok(imported) => imported,
             Err(failure) => return Ok(Err(failure)),
         };
         let loss = match check {
-            LossCheck::Run => self.find_loss(&state, &mut imported, timer_count)?,
+            LossCheck::Run => self.find_loss(instance, &state, &mut imported, timer_count)?,
             LossCheck::Skip => None,
         };
         Ok(Ok(Transfer { instance: Some(imported), loss }))
@@ -147,7 +148,9 @@ impl<'a> Migration<'a> {
     }
 
     /// The same values can need more memory when they are inserted in another order, so a state
-    /// that fits the limit gets twice as much, and room for `buffer_bytes` of its encoding.
+    /// that fits the limit gets twice as much, and room for `buffer_bytes` of its encoding. From
+    /// version 4 it gets four times as much, which a vector that grows by doubling needs together
+    /// with its freed buffers.
     fn compute_import_budget(
         &self,
         source_memory_bytes: usize,
@@ -158,8 +161,9 @@ impl<'a> Migration<'a> {
         if self.is_v1() {
             return compute_v1_migration_budget(limits, state_bytes);
         }
+        let factor = if limits.sandbox_version >= FormatVersion::V4 { 4 } else { 2 };
         let memory_bytes = match self.is_within_memory_limit(source_memory_bytes) {
-            true => (2 * limits.memory_bytes + buffer_bytes as u64).min(MAX_ADDRESSABLE_BYTES),
+            true => (factor * limits.memory_bytes + buffer_bytes as u64).min(MAX_ADDRESSABLE_BYTES),
             false => limits.memory_bytes,
         };
         Budget { memory_bytes, ..compute_state_budget(limits, state_bytes) }
@@ -170,40 +174,51 @@ impl<'a> Migration<'a> {
         &mut self,
         instance: &mut Instance,
     ) -> Result<Result<Vec<u8>, Fault>, RuntimeError> {
+        self.read_state(instance, Entry::ExportState)
+    }
+
+    /// Calls `entry` without an argument, undoes its writes, and returns what it has emitted.
+    fn read_state(
+        &mut self,
+        instance: &mut Instance,
+        entry: Entry,
+    ) -> Result<Result<Vec<u8>, Fault>, RuntimeError> {
         let budget = self.compute_export_budget(instance.get_memory_bytes());
         let mut call = Call::new(&[], &[], budget)?;
         call.effects.set_key(self.key);
-        let result = instance.run_call(&mut call, Entry::ExportState, 0, 0)?;
+        let result = instance.run_call(&mut call, entry, 0, 0)?;
         instance.roll_back(&mut call)?;
         self.gas_used += result.gas_used;
         Ok(result.fault.map_or_else(|| Ok(call.list_outputs().collect::<Vec<_>>().concat()), Err))
     }
 
-    /// Imports `state` into a new instance of the target: in chunks if the target accepts that, and
-    /// otherwise whole.
+    /// Imports `state` into a new instance of `program`, within the target's limits: in chunks if
+    /// `program` accepts that, and otherwise whole.
     fn import_state(
         &mut self,
+        program: &Program,
         state: &[u8],
         source_memory_bytes: usize,
     ) -> Result<Result<Instance, MigrationFailure>, RuntimeError> {
         if !self.is_v1()
-            && self.target.get_module().has_entry(Entry::ImportStateChunks)
+            && program.get_module().has_entry(Entry::ImportStateChunks)
             && let Ok(instance) =
-                self.run_import(Entry::ImportStateChunks, state, source_memory_bytes)?
+                self.run_import(program, Entry::ImportStateChunks, state, source_memory_bytes)?
         {
             return Ok(Ok(instance));
         }
-        self.run_import(Entry::ImportState, state, source_memory_bytes)
+        self.run_import(program, Entry::ImportState, state, source_memory_bytes)
     }
 
     fn run_import(
         &mut self,
+        program: &Program,
         entry: Entry,
         state: &[u8],
         source_memory_bytes: usize,
     ) -> Result<Result<Instance, MigrationFailure>, RuntimeError> {
         let is_chunked = entry == Entry::ImportStateChunks;
-        let mut instance = self.target.create_instance()?;
+        let mut instance = program.create_instance()?;
         let buffer_bytes = if is_chunked { 0 } else { state.len() };
         let state_bytes = instance.get_memory_bytes() + state.len();
         let budget = self.compute_import_budget(source_memory_bytes, state_bytes, buffer_bytes);

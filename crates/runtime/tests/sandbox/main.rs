@@ -13,6 +13,7 @@ mod sparse_memory;
 mod state_loss;
 mod timers;
 mod validation;
+mod version_4;
 
 use std::sync::LazyLock;
 

@@ -215,3 +215,20 @@ async fn the_forecast_includes_the_timers_that_fired_before_a_pause() {
     fixture.run_checked("state bank a").await;
     fixture.run_checked("verify bank").await;
 }
+
+#[tokio::test]
+async fn the_dry_run_reports_a_memory_limit_that_only_the_new_module_exceeds() {
+    // Both modules start with 10 of 16 pages, and the new one grows at each input.
+    let build_growing_module = |page_count: u32| {
+        let growth = format!("(drop (memory.grow (i32.const {page_count}))) (call $emit_state))");
+        let module = build_module("0", 9).replace(r#""memory") 1)"#, r#""memory") 10)"#);
+        module.replace("(call $emit_state))", &growth)
+    };
+    let fixture = Fixture::start().await;
+    fixture.write_file("old.wat", build_growing_module(0));
+    fixture.write_file("new.wat", build_growing_module(100));
+    fixture.run_checked("deploy bank old.wat --memory-bytes 1048576").await;
+    fixture.append_and_wait("a", "1").await;
+    let reply = fixture.run_command("deploy bank new.wat", "").await;
+    reply.assert_command_failure("memory limit exceeded");
+}

@@ -1,0 +1,199 @@
+//! Finds the arrays that a migration has reordered, and builds the states that show which are sets.
+//!
+//! JSON does not tell a set, whose order means nothing, from a list or a tuple. A module does: it
+//! drops a repeated element when it imports a set. See journal/bug-migration-swaps-tuple-fields.md.
+
+use std::{
+    collections::{HashMap, HashSet, VecDeque},
+    ops::Range,
+};
+
+use serde_json::value::RawValue;
+
+use super::comparison::{Excerpt, LostValue, Node, format_pointer, hash_values, parse_node};
+
+/// An array that has the same elements in another order after a migration.
+pub struct Reordering<'a> {
+    /// The number of arrays that enclose it.
+    pub level: usize,
+    /// Its first two elements before the migration.
+    first_elements: [&'a RawValue; 2],
+    segments: Vec<(String, bool)>,
+    before: &'a RawValue,
+    after: &'a RawValue,
+}
+
+impl Reordering<'_> {
+    /// `initial` is the state without any input.
+    pub fn describe_loss(&self, initial: Option<&[u8]>) -> LostValue {
+        let mut field = initial.and_then(|text| serde_json::from_slice::<&RawValue>(text).ok());
+        let is_field = |(name, _): &&(String, bool)| {
+            field = field.and_then(|value| match parse_node(value, 0) {
+                Node::Object(fields) => {
+                    fields.into_iter().find(|(other, _)| other.0 == *name).map(|(_, child)| child)
+                }
+                _ => None,
+            });
+            field.is_some()
+        };
+        let field_count = self.segments.iter().take_while(is_field).count();
+        LostValue {
+            path: format_pointer(&self.segments),
+            field_path: format_pointer(&self.segments[..field_count]),
+            before: Excerpt::from_json(self.before),
+            after: Some(Excerpt::from_json(self.after)),
+        }
+    }
+}
+
+/// Returns the reordered arrays by level, and then by their position in `before`.
+pub fn list_reorderings<'a>(before: &'a [u8], after: &'a [u8]) -> Vec<Reordering<'a>> {
+    let mut search = Search::default();
+    if before != after
+        && let (Ok(before), Ok(after)) =
+            (serde_json::from_slice(before), serde_json::from_slice(after))
+    {
+        search.visit_values(before, after, 0);
+    }
+    search.found.sort_by_key(|array| (array.level, array.before.get().as_ptr()));
+    search.found
+}
+
+#[derive(Default)]
+struct Search<'a> {
+    found: Vec<Reordering<'a>>,
+    segments: Vec<(String, bool)>,
+}
+
+impl<'a> Search<'a> {
+    fn visit_child(&mut self, name: &dyn ToString, pair: [&'a RawValue; 2], level: usize) {
+        if pair[0].get() != pair[1].get() {
+            self.segments.push((name.to_string(), false));
+            self.visit_values(pair[0], pair[1], level);
+            self.segments.pop();
+        }
+    }
+
+    fn visit_values(&mut self, before: &'a RawValue, after: &'a RawValue, level: usize) {
+        let depth = self.segments.len();
+        match (parse_node(before, depth), parse_node(after, depth)) {
+            (Node::Object(old), Node::Object(new)) => {
+                for (name, old) in old {
+                    if let Some(new) = new.get(&name) {
+                        self.visit_child(&name.0, [old, new], level);
+                    }
+                }
+            }
+            (Node::Array(old), Node::Array(new)) if old.len() == new.len() => {
+                let (pairs, is_reordered) = pair_elements(&old, &new, depth + 1);
+                if is_reordered {
+                    let (first_elements, segments) = ([old[0], old[1]], self.segments.clone());
+                    self.found.push(Reordering { level, first_elements, segments, before, after });
+                }
+                for (index, new_index) in pairs.into_iter().enumerate() {
+                    self.visit_child(&index, [old[index], new[new_index]], level + 1);
+                }
+            }
+            _ => {}
+        }
+    }
+}
+
+/// Returns the index in `after` of each element of `before`, and whether their order differs. Ignores
+/// the fields that only one side has. Elements that are equal apart from the order of their own arrays
+/// count as equal, and are paired only if no element has the same order.
+fn pair_elements(before: &[&RawValue], after: &[&RawValue], depth: usize) -> (Vec<usize>, bool) {
+    let [old_names, new_names] = [before, after].map(|values| {
+        let mut names = HashSet::new();
+        let record_name = &mut |name: &str| names.contains(name) || names.insert(name.to_owned());
+        hash_values(values, depth, false, record_name);
+        names
+    });
+    let is_shared = &mut |name: &str| old_names.contains(name) && new_names.contains(name);
+    let (mut pairs, mut is_paired) = (vec![None; before.len()], vec![false; after.len()]);
+    let mut has_same_order = true;
+    for is_ordered in [true, false] {
+        let [old, new] =
+            [before, after].map(|values| hash_values(values, depth, is_ordered, is_shared));
+        has_same_order = old == new;
+        let mut candidates = HashMap::<_, VecDeque<_>>::new();
+        for index in (0..after.len()).filter(|index| !is_paired[*index]) {
+            candidates.entry(new[index]).or_default().push_back(index);
+        }
+        for (pair, hash) in pairs.iter_mut().zip(&old).filter(|(pair, _)| pair.is_none()) {
+            *pair = candidates.get_mut(hash).and_then(VecDeque::pop_front);
+            pair.iter().for_each(|index| is_paired[*index] = true);
+        }
+    }
+    match pairs.into_iter().collect() {
+        Some(pairs) => (pairs, !has_same_order),
+        None => ((0..before.len()).collect(), false),
+    }
+}
+
+/// Returns `state` with the second element of each of `arrays` replaced by its first. They must be
+/// from `state`, of one level and in order.
+pub fn build_probe(state: &[u8], arrays: &[Reordering<'_>]) -> Vec<u8> {
+    // The whitespace before a value can be a marker of the SDK.
+    let locate_element = |element: &RawValue| -> Range<usize> {
+        let start = element.get().as_ptr().addr() - state.as_ptr().addr();
+        state[..start].trim_ascii_end().len()..start + element.get().len()
+    };
+    let (mut probe, mut position) = (Vec::with_capacity(state.len()), 0);
+    for array in arrays {
+        let [first, second] = array.first_elements.map(locate_element);
+        probe.extend_from_slice(&state[position..second.start]);
+        probe.extend_from_slice(&state[first]);
+        position = second.end;
+    }
+    probe.extend_from_slice(&state[position..]);
+    probe
+}
+
+/// Returns the number of elements in the arrays of `state` at `level`, or `None` if it is not JSON.
+pub fn count_elements(state: &[u8], level: usize) -> Option<usize> {
+    fn count_in_value(value: &RawValue, depth: usize, level: usize) -> usize {
+        match parse_node(value, depth) {
+            Node::Scalar(_) => 0,
+            Node::Array(elements) if level == 0 => elements.len(),
+            Node::Array(elements) => {
+                elements.iter().map(|child| count_in_value(child, depth + 1, level - 1)).sum()
+            }
+            Node::Object(fields) => {
+                fields.values().map(|child| count_in_value(child, depth + 1, level)).sum()
+            }
+        }
+    }
+    Some(count_in_value(serde_json::from_slice(state).ok()?, 0, level))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn finds_reordered_arrays_at_every_level() {
+        for (before, after, expected) in [
+            (r#"{"a":[1,2]}"#, r#"{"a":[1,2.0],"b":[2,1]}"#, &[][..]),
+            (r#"{"a":[1,2]}"#, r#"{"a":[2,3]}"#, &[]),
+            (r#"{"a":[1,2]}"#, r#"{"a":[2,1]}"#, &["/a"]),
+            (r#"[{"a":1,"old":0},{"a":2,"old":0}]"#, r#"[{"a":2,"b":0},{"a":1,"b":0}]"#, &[""]),
+            ("[[1,2],[3,4]]", "[[1,2],[4,3]]", &["/1"]),
+            ("[[1,2],[3,4]]", "[[4,3],[1,2]]", &["", "/1"]),
+            ("[[1,2],[2,1],[5,6]]", "[[5,6],[2,1],[1,2]]", &[""]),
+        ] {
+            let arrays = list_reorderings(before.as_bytes(), after.as_bytes());
+            let paths: Vec<_> = arrays.iter().map(|array| array.describe_loss(None).path).collect();
+            assert_eq!(paths, expected, "before={before}, after={after}");
+        }
+    }
+
+    #[test]
+    fn a_probe_repeats_the_first_element_with_its_marker() {
+        let before = "{\"z\":[\r{\"$some\":1},7,8],\"a\":[10,2]}".as_bytes();
+        let arrays = list_reorderings(before, br#"{"z":[7,8,{"$some":1}],"a":[2,10]}"#);
+        let expected = "{\"z\":[\r{\"$some\":1},\r{\"$some\":1},8],\"a\":[10,10]}";
+        assert_eq!(build_probe(before, &arrays), expected.as_bytes());
+        assert_eq!([0, 1].map(|level| count_elements(before, level)), [Some(5), Some(0)]);
+    }
+}
