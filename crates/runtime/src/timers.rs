@@ -63,7 +63,8 @@ struct TimerTable {
 /// The state of the order of times.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub(crate) struct TimerClock {
-    /// The time of the last accepted guest call under the rules of format version 3.
+    /// The time of the last accepted guest call under the rules of format version 3. From version 4, an
+    /// input of a restore's pause counts as one at the restored time.
     time: Timestamp,
     /// A timer with [`Trigger::Input`] and a deadline from this time on is adopted: it fires like
     /// one with [`Trigger::Time`]. An earlier one may have faulted, and must not fire again.
@@ -247,6 +248,12 @@ impl PendingTimers {
     #[inline]
     pub(crate) fn advance_time(&mut self, time: Timestamp) {
         self.clock.time = self.clock.time.max(time);
+    }
+
+    /// Sets the time after an input of a restore's pause, so that the overdue timers keep their
+    /// deadlines as timestamps. The result must not depend on a clock that a snapshot omits.
+    pub(crate) fn set_restored_time(&mut self, restored_time: Timestamp) {
+        self.clock.time = restored_time;
     }
 
     /// Returns whether `effects` set or cancel a timer.

@@ -205,7 +205,11 @@ impl Workload {
                 outcome.has_timer_changes =
                     self.timers.apply_effects(&self.effects, setter) && has_v3_rules;
             }
-            if has_v3_rules {
+            if let Some(restored_time) = record.cause.find_restored_time()
+                && full.sandbox_version >= FormatVersion::V4
+            {
+                self.timers.set_restored_time(restored_time);
+            } else if has_v3_rules {
                 self.timers.advance_time(record.timestamp);
             }
             call.list_outputs().for_each(|data| writer.write_output(OutputBody::Data(data)));

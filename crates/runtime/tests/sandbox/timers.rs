@@ -178,6 +178,16 @@ fn an_input_from_a_restore_s_pause_precedes_only_the_timers_after_the_restored_t
 }
 
 #[test]
+fn a_repeating_timer_fires_for_every_period_after_an_input_from_a_restore_s_pause() {
+    let (mut workload, mut buffer) = (start_workload(FormatVersion::V4, &[(7, 160)]), Vec::new());
+    let cause = EncodedCause::default().mark_restored(Timestamp(150), &mut buffer);
+    let input = build_input(&workload, 185, cause.0);
+    assert_eq!(fold_input(&mut workload, &input), []);
+    let expected = build_firings([(7, 160), (7, 170), (7, 180), (7, 190)]);
+    assert_eq!(set_timers(&mut workload, 195, &[]), expected);
+}
+
+#[test]
 fn a_boundary_follows_the_timers_that_were_due_before_its_deployment() {
     for (timer_count, start_us, expected_count) in [(0, Some(120), 1), (0, None, 0), (2, None, 2)] {
         let mut workload = start_workload(V3, &[(1, 119), (2, 120), (3, 121)]);

@@ -42,13 +42,17 @@ pub struct Release {
     pub version: i64,
     pub created_at_us: i64,
     pub has_ordered_timers: bool,
+    /// Whether an input of a restore's pause leaves the timestamps of overdue timers unchanged.
+    pub keeps_overdue_times: bool,
 }
 
 impl Release {
     pub fn new(deployment: &Deployment, version: usize) -> Self {
         let (created_at_us, has_ordered_timers) =
             (deployment.created_at.0, deployment.has_v3_rules());
-        Self { version: version as i64, created_at_us, has_ordered_timers }
+        let keeps_overdue_times =
+            deployment.limits.sandbox_version >= tailfold_protocol::version::FormatVersion::V4;
+        Self { version: version as i64, created_at_us, has_ordered_timers, keeps_overdue_times }
     }
 }
 
@@ -186,6 +190,11 @@ impl Reference {
                 self.repeat_timer();
             }
             kind => panic!("the simulator sends no request of kind {kind}"),
+        }
+        if let Some(time) =
+            input.cause.find_restored_time().filter(|_| self.release.keeps_overdue_times)
+        {
+            self.time_us = time.0;
         }
     }
 
