@@ -1,9 +1,8 @@
-"""After `backup wait`, a restore has every acknowledged record or fails, also if S3 refuses a
-few requests.
+"""A restore has every record that the backup holds or fails, also if S3 refuses some requests.
 
-The source answers 403 for a missing object, as without s3:ListBucket. It also answers 403 to the
-first four requests for the last batch of one shard, as it can while a new IAM policy propagates.
-Control: those requests get 503.
+The source answers 403 for a missing object, as without s3:ListBucket. During `init`, it also
+answers 403 for the batches of one shard that follow the last `backup wait`, as it can while a new
+IAM policy propagates. Control: it refuses none.
 """
 
 import time
@@ -14,12 +13,11 @@ from support.s3_mock import ARCHIVE_OPTIONS, ARCHIVE_URL, Response, S3Mock
 
 
 class RefusingS3Mock(S3Mock):
-    refused_path, remaining_refusal_count, refusal_status = "", 4, 403
+    refused_paths: frozenset[str] = frozenset()
 
     def build_response(self, method: str, target: str, headers: Message, body: bytes) -> Response:
-        if target == self.refused_path and self.remaining_refusal_count > 0:
-            self.remaining_refusal_count -= 1
-            return self.refusal_status, b"<Error><Code>Injected</Code></Error>", {}
+        if target in self.refused_paths:
+            return 403, b"<Error><Code>Injected</Code></Error>", {}
         response = super().build_response(method, target, headers, body)
         return (
             (403, b"<Error><Code>AccessDenied</Code></Error>", {})
@@ -36,16 +34,19 @@ def check_restore(is_control: bool) -> Result:
     ):
         cluster.append_many(keys)
         cluster.read_command_output("backup", "wait")
-        time.sleep(1)
+        with archive.lock:
+            confirmed_paths = set(archive.objects)
         cluster.append_many(keys)
-        cluster.read_command_output("backup", "wait")
+        time.sleep(10)
         cluster.delete_cluster()
-        archive.refused_path = max(
-            path for path in archive.objects if "/backup/shard-0/batches/" in path
-        )
-        archive.refusal_status = 503 if is_control else 403
+        if not is_control:
+            archive.refused_paths = frozenset(
+                path
+                for path in archive.objects.keys() - confirmed_paths
+                if "/backup/shard-0/batches/" in path
+            )
         result = cluster.init_cluster("--restore-from", ARCHIVE_URL, *ARCHIVE_OPTIONS, "--resume")
-        archive.remaining_refusal_count = 0
+        archive.refused_paths = frozenset()
         if result.returncode != 0:
             return True, f"init exited {result.returncode}: {result.stderr[-200:]}"
         cluster.start()
@@ -55,4 +56,4 @@ def check_restore(is_control: bool) -> Result:
     ), f"init exited 0, and restored {restored_count} of {2 * len(keys)} acknowledged records"
 
 
-run_check(check_restore, attempt_count=10)
+run_check(check_restore, attempt_count=3)

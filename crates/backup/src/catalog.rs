@@ -2,12 +2,12 @@
 //!
 //! Each cluster adds an object and changes no other, so a restored cluster can share its source's URL.
 
-use std::{io, sync::Arc};
+use std::{io, sync::Arc, time::Duration};
 
 use serde::{Deserialize, Serialize};
 use tailfold_protocol::{
     GroupId, Timestamp,
-    archive::ArchiveConfig,
+    archive::{ArchiveConfig, DEFAULT_RESTORE_WINDOW},
     backup::{RestoreConfig, RestoreSource},
 };
 use tailfold_storage::{Archive, ArchiveOpener, SourceArchive, StorageError};
@@ -71,6 +71,17 @@ impl Catalog {
 }
 
 impl Registration {
+    /// Returns the value of `BackupStatus::archive_config`, with a window of at least `min_restore_window`.
+    pub fn encode_archive_config(&self, min_restore_window: Duration) -> String {
+        let mut config = self.cluster.archive.clone();
+        if config.restore_window_seconds.map_or(DEFAULT_RESTORE_WINDOW, Duration::from_secs)
+            < min_restore_window
+        {
+            config.restore_window_seconds = Some(min_restore_window.as_secs());
+        }
+        serde_json::to_string(&config).expect("its keys are strings")
+    }
+
     /// Writes what is missing of this cluster's record in `archive` and its object in the catalog.
     /// Blocks.
     pub(crate) fn write_objects(
@@ -135,6 +146,10 @@ impl Candidate {
         Ok(Self { archive: source_archive, source, shard_count, restore, last_time })
     }
 
+    fn get_id(&self) -> String {
+        self.source.cluster_id.clone()
+    }
+
     /// Returns whether this cluster was restored from `other`, which has not run since.
     fn succeeds(&self, other: &Self) -> bool {
         self.restore.as_ref().is_some_and(|restore| {
@@ -157,10 +172,10 @@ pub struct SelectedSource {
 fn list_candidates(
     opener: &dyn ArchiveOpener,
     config: &ArchiveConfig,
-    cluster_ids: Vec<String>,
+    mut cluster_ids: Vec<String>,
 ) -> Result<Vec<Candidate>, RestoreError> {
     let mut candidates = Vec::new();
-    for cluster_id in cluster_ids.into_iter().rev() {
+    while let Some(cluster_id) = cluster_ids.pop() {
         let archive = opener.open_archive(config, &cluster_id)?;
         // The first request is not repeated, so that a wrong endpoint is reported at once.
         let (marker, archive) = (archive.require_marker(), SourceArchive::new(archive));
@@ -173,7 +188,14 @@ fn list_candidates(
             (Err(io::ErrorKind::PermissionDenied), Err(_))
             | (_, Err(StorageError::DamagedObject { .. }))
                 if !candidates.is_empty() => {}
-            (_, Err(cause)) => return Err(RestoreError::UnreadableCluster { cluster_id, cause }),
+            (_, Err(cause)) => {
+                let other_ids = candidates
+                    .iter()
+                    .map(Candidate::get_id)
+                    .chain(cluster_ids.into_iter().rev())
+                    .collect();
+                return Err(RestoreError::UnreadableCluster { cluster_id, other_ids, cause });
+            }
             (_, Ok(candidate)) => candidates.push(candidate),
         }
     }
@@ -193,7 +215,14 @@ fn remove_incomplete_candidates(
         match lacks_first_backup(archive, *shard_count) {
             Ok(true) => skipped_ids.push(candidates.remove(index).source.cluster_id),
             Ok(false) => index += 1,
-            Err(cause) => return Err(RestoreError::UnreadableCluster { cluster_id, cause }),
+            Err(cause) => {
+                let other_ids = candidates
+                    .iter()
+                    .map(Candidate::get_id)
+                    .filter(|id| *id != cluster_id)
+                    .collect();
+                return Err(RestoreError::UnreadableCluster { cluster_id, other_ids, cause });
+            }
         }
     }
     Ok(skipped_ids)

@@ -137,11 +137,31 @@ impl CheckpointUpload<'_> {
             None => &Vec::new(),
         };
         let mut uploaded_names = list_names(published);
+        self.check_expired_segments(&uploaded_names)?;
         if !self.has_checked_files {
             uploaded_names = self.list_existing_files(&stored.objects, &uploaded_names)?;
         }
-        self.upload_files(&stored.objects, &uploaded_names, &list_names(&previous))?;
+        let result = self.upload_files(&stored.objects, &uploaded_names, &list_names(&previous));
+        result.and(chain.delete_late_checkpoint(number, &stored.objects))?;
         Ok((number, stored.objects))
+    }
+
+    /// Fails if the replica still names an object that its peers deleted while it was down. Its next
+    /// trim finds that, and repairs the replica. Must follow the pins, which prevent a later deletion.
+    fn check_expired_segments(&self, published_names: &BTreeSet<&str>) -> Result<(), StorageError> {
+        for segment in self.checkpoint.list_segment_objects() {
+            if segment.is_expired
+                && segment.is_archived
+                && !segment.is_inherited
+                && !published_names.contains(segment.name.as_str())
+                && !self.chain.archive.has_object(&segment.name)?
+            {
+                let cause =
+                    std::io::Error::other("it has expired, and the replica awaits its repair");
+                return Err(StorageError::new_unavailable(&segment.name, cause));
+            }
+        }
+        Ok(())
     }
 
     /// Returns those of `names` that hold a file among `objects` and exist in the archive.
@@ -177,7 +197,9 @@ impl CheckpointUpload<'_> {
                 && let Some(file) = files.get(hash)
                 && !(attempted_names.contains(name.as_str()) && archive.has_object(name)?)
             {
-                archive.upload_object(name, file.read_pieces())?;
+                // The next checkpoint has new files, so one failed request must not discard this one.
+                let upload_file = || archive.upload_object(name, file.read_pieces());
+                upload_file().or_else(|_| upload_file())?;
             }
         }
         Ok(())

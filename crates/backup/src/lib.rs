@@ -28,6 +28,7 @@ mod batch;
 mod catalog;
 mod chain;
 mod checkpoint;
+mod common_period;
 mod entry_buffer;
 mod expiry;
 mod maintainer;
@@ -46,7 +47,7 @@ pub use self::{
     node::NodeBackup,
     probe::ArchiveProbe,
     restore::{GroupRestore, RestoreError, RestorePlan, restore_groups},
-    setup::{NodeArchives, open_sources},
+    setup::{NodeArchives, list_backed_up_groups, open_sources},
     uploader::{BackupActions, BackupTick, GroupBackup},
 };
 

@@ -1,6 +1,9 @@
 //! What the backups of one node's groups share: their memory, and the node's access to the archive.
 
-use std::sync::{Mutex, MutexGuard};
+use std::{
+    collections::BTreeMap,
+    sync::{Mutex, MutexGuard},
+};
 
 use tailfold_protocol::{
     GroupId, MonotonicTime,
@@ -9,7 +12,7 @@ use tailfold_protocol::{
 };
 use tailfold_storage::{Storage, StorageError};
 
-use crate::{batch::BatchHeader, chain::Chain};
+use crate::{batch::BatchHeader, chain::Chain, common_period::CommonPeriod};
 
 /// The entries of all groups that wait for the archive, relative to the node's memory budget. They
 /// are not charged to it, because an outage of the archive must not delay appends.
@@ -29,6 +32,11 @@ pub(crate) struct ArchiveState {
     pub stalled_at: Option<MonotonicTime>,
     /// When a replica last followed a leader that cannot use the archive.
     pub leader_failed_at: Option<MonotonicTime>,
+    /// Whether every log node responds to this node or to one of its peers.
+    pub are_all_nodes_reachable: bool,
+    /// Whether each replica has files that only the source of a restore holds.
+    has_remote_files: BTreeMap<GroupId, bool>,
+    pub common_period: CommonPeriod,
 }
 
 impl BatchHeader {
@@ -47,13 +55,22 @@ impl NodeBackup {
         self.state.lock().expect("no holder panics")
     }
 
+    /// `group_count` is the number of groups that the cluster map places on this node.
+    pub fn record_remote_files(&self, group: GroupId, has_remote_files: bool, group_count: usize) {
+        let mut state = self.lock_state();
+        state.has_remote_files.insert(group, has_remote_files);
+        let copied_count = state.has_remote_files.values().filter(|has_files| !**has_files).count();
+        state.health.has_copied_files = copied_count >= group_count.max(1);
+    }
+
     /// Returns what the node tells its peers.
     pub fn get_health(&self, storage: &Storage) -> ArchiveHealth {
         let has_seen_marker = storage.has_seen_marker();
         let seconds =
             if has_seen_marker { storage.get_config().restore_window.as_secs() } else { 0 };
         let restore_window_seconds = seconds.try_into().unwrap_or(u32::MAX);
-        ArchiveHealth { has_seen_marker, restore_window_seconds, ..self.lock_state().health }
+        let (has_archive, health) = (storage.has_archive(), self.lock_state().health);
+        ArchiveHealth { has_archive, has_seen_marker, restore_window_seconds, ..health }
     }
 
     /// Fails if a peer's archive has a later backup of the metadata group than this node's. The

@@ -92,7 +92,13 @@ mod tests {
     /// Returns the checkpoints of a store that is empty, whose final segment has expired, and that has
     /// trimmed it.
     fn create_checkpoints() -> [DurableCheckpoint; 3] {
-        let storage = Storage::new(StoreConfig::default(), Arc::new(MemoryFileSystem::new()));
+        create_checkpoints_in(Storage::new(
+            StoreConfig::default(),
+            Arc::new(MemoryFileSystem::new()),
+        ))
+    }
+
+    fn create_checkpoints_in(storage: Storage) -> [DurableCheckpoint; 3] {
         let (path, executor) = ("/shard".as_ref(), ManualExecutor::new());
         let (mut store, _) =
             GroupStore::open(&storage, path, GroupId(0), executor.clone(), 0, &mut |_, _| Ok(()))
@@ -119,6 +125,13 @@ mod tests {
     }
 
     fn upload_checkpoint(chain: Chain<'_>, checkpoint: &DurableCheckpoint) -> Vec<FileObject> {
+        try_upload_checkpoint(chain, checkpoint).unwrap()
+    }
+
+    fn try_upload_checkpoint(
+        chain: Chain<'_>,
+        checkpoint: &DurableCheckpoint,
+    ) -> Result<Vec<FileObject>, StorageError> {
         let guard = Arc::new(());
         let upload = CheckpointUpload {
             chain,
@@ -128,7 +141,33 @@ mod tests {
             copied_names: &Default::default(),
             guard: &Arc::downgrade(&guard),
         };
-        upload.upload_checkpoint().unwrap().1
+        Ok(upload.upload_checkpoint()?.1)
+    }
+
+    #[test]
+    fn refuses_a_checkpoint_whose_expired_segment_a_peer_has_deleted() {
+        let config = StoreConfig { archive_after: Default::default(), ..StoreConfig::default() };
+        let archive = Arc::new(MemoryArchive::default());
+        let storage = Storage::new(config, Arc::new(MemoryFileSystem::new()));
+        let [_, lagging, trimmed] = create_checkpoints_in(storage.with_archive(archive.clone()));
+        let chain = Chain { archive: &*archive, group: GroupId(0) };
+        let segment = lagging.list_segment_objects().next().unwrap();
+        assert!(segment.is_archived && segment.is_expired);
+        upload_checkpoint(chain, &lagging);
+        chain.archive.remove_object(&segment.name).unwrap();
+        let error = try_upload_checkpoint(chain, &lagging).unwrap_err();
+        assert!(error.to_string().contains(&segment.name), "{error}");
+        upload_checkpoint(chain, &trimmed);
+    }
+
+    #[test]
+    fn one_failed_request_does_not_discard_a_checkpoint() {
+        let ([.., trimmed], archive) = (create_checkpoints(), MemoryArchive::default());
+        let chain = Chain { archive: &archive, group: GroupId(0) };
+        *archive.failing_upload_count.lock() = 1;
+        let objects = upload_checkpoint(chain, &trimmed);
+        assert_eq!(*archive.failing_upload_count.lock(), 0);
+        assert!(objects.iter().all(|object| chain.archive.has_object(&object.name).unwrap()));
     }
 
     #[test]

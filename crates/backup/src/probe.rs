@@ -12,12 +12,15 @@ use std::{
 
 use tailfold_protocol::{
     MonotonicTime,
-    backup::BatchId,
+    backup::{ArchiveHealth, BatchId},
     machine::{Executor, JobClass},
 };
 use tailfold_storage::{Storage, StorageError};
 
-use crate::NodeBackup;
+use crate::{
+    NodeBackup,
+    object::{encode_frame, take_frame},
+};
 
 const READ_PROBE_INTERVAL: Duration = Duration::from_secs(5);
 const WRITE_PROBE_INTERVAL: Duration = Duration::from_secs(1);
@@ -39,29 +42,30 @@ pub struct ArchiveProbe {
 }
 
 impl ArchiveProbe {
-    /// `peer_batch` is the latest `metadata_batch` of any peer.
+    /// `peers` has the health of each other log node, or `None` if it does not respond.
     pub fn tick(
         &mut self,
         now: MonotonicTime,
         (node, storage): (&Arc<NodeBackup>, &Storage),
         executor: &dyn Executor,
-        peer_batch: Option<BatchId>,
+        peers: &[Option<ArchiveHealth>],
     ) {
+        let reaches_all_nodes = peers.iter().all(Option::is_some);
+        let peers: Vec<_> = peers.iter().flatten().copied().collect();
         if !storage.has_archive() {
-            // Beside peers that have a backup, a configuration without an archive is a failure too.
-            self.failing_since = peer_batch.and(self.failing_since.or(Some(now)));
+            // Beside peers that have an archive, a configuration without one is a failure too.
+            let is_failing = peers.iter().any(|peer| peer.has_archive);
+            self.failing_since = is_failing.then(|| self.failing_since.unwrap_or(now));
             let health = &mut node.lock_state().health;
-            health.failure_duration = self.failing_since.map(|time| now.duration_since(time));
+            health.failure_seconds = self.measure_failure_seconds(now);
             health.has_stalled_upload = self.failing_since.is_some();
             return;
         }
         let elapsed = self.started_at.map_or(Duration::MAX, |time| now.duration_since(time));
         match self.job.as_ref().map(Receiver::try_recv) {
             Some(Ok(result)) => {
-                // A new cluster has no marker before its first election.
-                let is_expected = !storage.has_seen_marker() && peer_batch.is_none();
                 match (&result, self.failing_since) {
-                    (Err(error), None) if !is_expected => {
+                    (Err(error), None) => {
                         tracing::warn!(%error, "this node cannot use the archive")
                     }
                     (Ok(()), Some(_)) => tracing::info!("this node can use the archive"),
@@ -79,8 +83,18 @@ impl ArchiveProbe {
             _ => {}
         }
         let mut state = node.lock_state();
-        state.peer_batch = peer_batch;
-        state.health.failure_duration = self.failing_since.map(|time| now.duration_since(time));
+        if self.started_at.is_none() {
+            // While the archive is unreadable, only this batch tells the peers that a copy is outdated.
+            let recorded = take_frame::<BatchId>("record", &mut storage.get_archive_record()).ok();
+            state.health.metadata_batch = state.health.metadata_batch.or(recorded);
+        }
+        state.peer_batch = peers.iter().filter_map(|peer| peer.metadata_batch).max();
+        (state.health.led_period, state.health.led_period_count) =
+            state.common_period.update_period(now, &peers).unwrap_or_default();
+        state.health.reaches_all_nodes = reaches_all_nodes;
+        state.are_all_nodes_reachable =
+            reaches_all_nodes || peers.iter().any(|peer| peer.reaches_all_nodes);
+        state.health.failure_seconds = self.measure_failure_seconds(now);
         state.health.can_take_over =
             self.started_at.zip(self.writable_since).is_some_and(|(time, since)| {
                 time.duration_since(since) >= MIN_WRITABLE_DURATION && elapsed < PROBE_TIMEOUT
@@ -98,9 +112,15 @@ impl ArchiveProbe {
         self.writable_since.take_if(|_| elapsed >= PROBE_TIMEOUT);
         let (node, storage, (sender, receiver)) =
             (node.clone(), storage.clone_for_probe(), sync_channel(1));
-        let job = move || drop(sender.send(probe_archive(&node, &storage, is_writing)));
+        // Only a leader creates the marker, so its absence must not keep a node from leading.
+        let may_be_new = !peers.iter().any(|peer| peer.has_seen_marker);
+        let job = move || drop(sender.send(probe_archive(&node, &storage, may_be_new, is_writing)));
         executor.spawn(JobClass::Backup, Box::new(job));
         (self.job, self.started_at, self.is_writing) = (Some(receiver), Some(now), is_writing);
+    }
+
+    fn measure_failure_seconds(&self, now: MonotonicTime) -> Option<u16> {
+        Some(now.duration_since(self.failing_since?).as_secs().try_into().unwrap_or(u16::MAX))
     }
 
     fn record_result(&mut self, is_success: bool) {
@@ -114,9 +134,16 @@ impl ArchiveProbe {
 fn probe_archive(
     node: &NodeBackup,
     storage: &Storage,
+    may_be_new: bool,
     is_writing: bool,
 ) -> Result<(), StorageError> {
-    storage.verify_archive().inspect_err(|_| node.lock_state().health.metadata_batch = None)?;
-    node.verify_shared_archive(storage)?;
+    let verify_marker =
+        if may_be_new { Storage::verify_new_archive } else { Storage::verify_archive };
+    let result = verify_marker(storage).and_then(|()| node.verify_shared_archive(storage));
+    let batch = node.lock_state().health.metadata_batch;
+    if let Some(Err(error)) = batch.map(|id| storage.write_archive_record(&encode_frame(&id))) {
+        tracing::debug!(%error, "cannot record the latest batch of the archive");
+    }
+    result?;
     if is_writing { storage.write_probe() } else { Ok(()) }
 }

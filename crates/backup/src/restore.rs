@@ -34,9 +34,10 @@ pub enum RestoreError {
     )]
     AmbiguousSource { url: String, candidates: String },
     #[error(
-        "cannot read the backup of cluster {cluster_id} (--restore-cluster chooses another): {cause}"
+        "cannot read the backup of cluster {cluster_id} (--restore-cluster chooses another{}): {cause}",
+        if other_ids.is_empty() { String::new() } else { format!(": {}", other_ids.join(", ")) }
     )]
-    UnreadableCluster { cluster_id: String, cause: StorageError },
+    UnreadableCluster { cluster_id: String, other_ids: Vec<String>, cause: StorageError },
     #[error("the first backup of {} was never completed", group.describe_group())]
     Incomplete { group: GroupId },
     #[error(

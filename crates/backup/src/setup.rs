@@ -12,7 +12,11 @@ use tailfold_storage::{
     StorageError, StoreConfig, fs::FileSystem,
 };
 
-use crate::{Registration, chain::Chain};
+use crate::{
+    Registration,
+    chain::Chain,
+    restore::{PROBING_THREAD_COUNT, map_in_parallel},
+};
 
 /// The object stores in a log node's configuration.
 pub struct NodeArchives<'a> {
@@ -52,7 +56,26 @@ pub fn open_sources(
         opener.open_archive(archive, cluster_id).map(SourceArchive::new)
     };
     let archives = restore.sources.iter().map(open_source).collect::<Result<_, _>>()?;
-    Ok(Sources { time: restore.time, archives })
+    Ok(Sources::new(restore.time, archives))
+}
+
+/// Returns those of `groups` that have uploaded to the archive of `storage`, and so have run. Blocks.
+pub fn list_backed_up_groups(
+    storage: &Storage,
+    groups: &[GroupId],
+) -> Result<Vec<GroupId>, StorageError> {
+    let Some(archive) = storage.get_archive() else { return Ok(Vec::new()) };
+    storage.verify_new_archive()?;
+    if !storage.has_seen_marker() {
+        return Ok(Vec::new());
+    }
+    let backed_up = map_in_parallel(archive, PROBING_THREAD_COUNT, groups, |&group| {
+        let chain = Chain { archive, group };
+        let has_backup =
+            chain.archive.has_object(&chain.get_batch_name(0))? || chain.read_index()?.is_some();
+        Ok(has_backup.then_some(group))
+    })?;
+    Ok(backed_up.into_iter().flatten().collect())
 }
 
 /// Answers from the objects in the archive, so that followers can ask too.

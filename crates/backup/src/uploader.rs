@@ -10,7 +10,7 @@ use std::{
 
 use tailfold_protocol::{
     GroupId, LogIndex, MonotonicTime, Now, Term, Timestamp,
-    backup::{BackupRequest, BackupStatus, DamagedObject},
+    backup::{BackupRequest, BackupStatus, DamagedObject, Period, REPLACED_HISTORY_ERROR},
     memory::MemoryCharge,
     version::FormatVersion,
 };
@@ -38,6 +38,8 @@ const MIN_RETAINED_BYTES: u64 = 1 << 20;
 /// Limits the rate of the batches that requests cause.
 const MIN_BATCH_INTERVAL: Duration = Duration::from_millis(150);
 
+/// A history whose last batch is more recent can still be running.
+const MIN_ABANDONED_DURATION: Duration = Duration::from_secs(10);
 /// An upload that takes longer counts as failing until it returns.
 const OVERDUE_UPLOAD_DURATION: Duration = Duration::from_secs(2);
 
@@ -64,6 +66,14 @@ pub struct BackupTick<'a> {
     pub has_peer_seen_marker: bool,
     /// Whether the replica follows a leader whose node cannot use the archive.
     pub is_leader_failing: bool,
+    /// Whether every member of the group holds this leader's committed entries.
+    pub are_followers_current: bool,
+}
+
+impl BackupTick<'_> {
+    fn is_overridden_by(&self, batch: BatchHeader) -> bool {
+        batch.override_count > self.override_count
+    }
 }
 
 /// What a leader must propose for its backup. A request is repeated until it has had its effect.
@@ -85,6 +95,9 @@ pub struct GroupBackup {
     time_lead: Duration,
     /// A shard of a restored cluster that started without its data, as release 0.2 permitted.
     unrestored_shard: Option<GroupId>,
+    /// For the metadata group, the latest time that all groups cover, while their latest periods
+    /// have no common time.
+    outdated_common_end: Option<Timestamp>,
     uploader: Option<Uploader>,
 }
 
@@ -164,6 +177,11 @@ impl GroupBackup {
         }
         self.buffer.drop_entries(|_, size_bytes| size_bytes > max_bytes);
         charge.resize(self.buffer.get_size_bytes() as usize);
+        let (group, common) = (store.get_group(), &mut tick.node.lock_state().common_period);
+        let period =
+            self.uploader.as_ref().and_then(|uploader| uploader.last_batch?.restorable_period);
+        common.record_period(tick.now.monotonic, (group, tick.shard_count + 1), period);
+        self.outdated_common_end = common.get_outdated_end().filter(|_| group == GroupId::METADATA);
         actions
     }
 
@@ -180,13 +198,33 @@ impl GroupBackup {
             uploader.requested_time = uploader.requested_time.max(time);
             if matches!(request, BackupRequest::Verify { .. }) {
                 uploader.maintenance.request_verification(time);
+            } else {
+                uploader.maintenance.request_index(time);
             }
         }
-        self.build_status(now)
+        let indexed_time = uploader.maintenance.get_indexed_time();
+        let mut status = self.build_group_status(now)?;
+        // A restore cannot always tell a refused batch from a missing one. It notices the absence of
+        // those that the index counts, so only these are confirmed.
+        if matches!(request, BackupRequest::Upload { time } if indexed_time < Some(time)) {
+            let indexed = indexed_time.map(|end| Period { start: Timestamp::default(), end });
+            status.restorable_period = Period::intersect_all([status.restorable_period, indexed]);
+        }
+        Some(status)
     }
 
-    /// Returns `None` unless the replica leads.
+    /// Returns the status for the node's metrics, whose age also accounts for the other groups'
+    /// periods. `None` unless the replica leads.
     pub fn build_status(&self, now: MonotonicTime) -> Option<BackupStatus> {
+        let mut status = self.build_group_status(now)?;
+        if let Some(end) = self.outdated_common_end {
+            let lag = status.group_time.max(self.cluster_time).duration_since(end);
+            status.age = status.age.max(status.estimate_elapsed_time(lag));
+        }
+        Some(status)
+    }
+
+    fn build_group_status(&self, now: MonotonicTime) -> Option<BackupStatus> {
         let (uploader, group_time) = (self.uploader.as_ref()?, self.buffer.get_time());
         let restorable_period = uploader.last_batch.and_then(|batch| batch.restorable_period);
         let mut status = BackupStatus {
@@ -258,12 +296,21 @@ impl Uploader {
             tick.node.lock_state().stalled_at = Some(now);
         }
         let mut actions = BackupActions::default();
-        if self.last_batch.is_some_and(|batch| batch.override_count > tick.override_count) {
-            self.error =
-                Some("an override has replaced this leader's history in the archive".into());
-            return actions;
-        }
-        if let Some(batch) = self.end.and_then(|end| end.header).filter(|_| !self.is_run_broken) {
+        if let Some(batch) = self.last_batch.filter(|batch| tick.is_overridden_by(*batch)) {
+            // The survivor of an override would depose this leader, so one that responds has lost its
+            // history. If a copy of it still uploads, it has taken the next number by now.
+            let interval = store.get_storage().get_config().backup_interval;
+            let is_abandoned = tick.are_followers_current
+                && tick.node.lock_state().are_all_nodes_reachable
+                && tick.clock_time.duration_since(batch.time)
+                    >= (RETAINED_INTERVAL_COUNT * interval).max(MIN_ABANDONED_DURATION);
+            if !is_abandoned {
+                self.error = Some(REPLACED_HISTORY_ERROR.into());
+                return actions;
+            }
+        } else if let Some(batch) =
+            self.end.and_then(|end| end.header).filter(|_| !self.is_run_broken)
+        {
             actions.seal_index = self.maintenance.tick(tick, store, batch, buffer);
             if self.job.is_none()
                 && buffer.get_size_bytes() >= full_batch_bytes
@@ -385,13 +432,13 @@ impl Uploader {
         );
         let checkpoint = self.maintenance.get_uploaded_checkpoint();
         let mut header = BatchHeader::new(number, previous, continues_run, last, checkpoint);
-        if tick.active_version >= FormatVersion::V4 {
+        if tick.active_version >= FormatVersion::V4 || tick.is_overridden_by(header) {
             header.override_count = tick.override_count;
         }
         self.maintenance.record_entries(entries.iter().map(StampedEntry::get_size_bytes).sum());
         // Otherwise the node's probe suffices.
         let verifies_sharing = previous.is_none_or(|batch| batch.time < self.requested_time)
-            || node.lock_state().health.failure_duration.is_some();
+            || node.lock_state().health.failure_seconds.is_some();
         self.job = Some(JobContext::spawn_job(store, move |context| {
             let (chain, object) = (context.get_chain(), encode_batch(&header, &entries));
             drop(entries);
@@ -420,6 +467,9 @@ impl Uploader {
                 true => !has_previous()?,
                 false => chain.read_index()?.is_some_and(|index| index.recent_batch > number),
             };
+            if has_lost_objects && chain.delete_late_batch(number)? {
+                return read_end(context, previous);
+            }
             let end = match has_lost_objects {
                 true => storage.verify_archive().and_then(|()| chain.find_end_from(number + 1))?,
                 false => ChainEnd { batch_count: number + 1, header: Some(header) },

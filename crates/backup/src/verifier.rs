@@ -16,7 +16,7 @@ use crate::{
     catalog::Registration,
     chain::{Chain, Index},
     checkpoint::FileObject,
-    object::{ObjectRequests, WHOLE_OBJECT},
+    object::{ObjectRequests, WHOLE_OBJECT, skip_damage},
 };
 
 /// A request counts as at least this many bytes. At the default rates, the scrub of an idle group
@@ -220,6 +220,12 @@ impl Verifier {
             Err(StorageError::DamagedObject { object: name, reason }) => {
                 // Every object is missing from an archive that is not mounted.
                 context.checkpoint.get_storage().verify_archive()?;
+                // Another leader can have deleted the object. A retry uses the index's next update.
+                let stored = skip_damage(context.chain.read_index())?.flatten().unwrap_or_default();
+                if stored.get_first_checkpoint() > context.index.get_first_checkpoint() {
+                    let cause = std::io::Error::other("another leader has advanced the expiry");
+                    return Err(StorageError::new_unavailable(&name, cause));
+                }
                 let is_repaired = repair()?;
                 tracing::error!(name, reason, is_repaired, "an object of the backup is damaged");
                 metrics::counter!("tailfold_corrupt_files_total").increment(is_repaired.into());
@@ -233,5 +239,54 @@ impl Verifier {
         };
         self.result.object_count += 1;
         Ok(value)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::sync::Arc;
+
+    use tailfold_protocol::{GroupId, Timestamp};
+    use tailfold_storage::{
+        GroupStore, ManualExecutor, MemoryArchive, Storage, StoreConfig, fs::MemoryFileSystem,
+    };
+
+    use super::*;
+    use crate::batch::CheckpointRef;
+
+    #[test]
+    fn a_deposed_leader_does_not_report_an_expired_object_as_damaged() {
+        let storage = Storage::new(StoreConfig::default(), Arc::new(MemoryFileSystem::new()));
+        let (path, group, executor) = ("/shard".as_ref(), GroupId(0), ManualExecutor::new());
+        let (store, _) =
+            GroupStore::open(&storage, path, group, executor, 0, &mut |_, _| Ok(())).unwrap();
+        let archive = MemoryArchive::default();
+        let chain = Chain { archive: &archive, group };
+        let oldest = CheckpointRef { number: 5, time: Timestamp(500), first_batch: 5 };
+        let current = Index { oldest_checkpoint: Some(oldest), ..Index::default() };
+        chain.write_index(&current).unwrap();
+        // The archive has no batch.
+        for (index, number, is_damaged) in [(Index::default(), 4, false), (current, 5, true)] {
+            let context = VerificationContext {
+                chain,
+                index: &index,
+                checkpoint: &store.get_durable_checkpoint(),
+                registration: None,
+                shard_count: 1,
+            };
+            let last = BatchHeader {
+                number,
+                run_start: 0,
+                position: Default::default(),
+                time: Timestamp(0),
+                checkpoint: None,
+                restorable_period: None,
+                override_count: 0,
+            };
+            let mut verifier = Verifier::new(last);
+            let result = verifier.verify_objects(&context, 1);
+            let damaged_count = verifier.result.damaged_objects.len();
+            assert_eq!((result.is_ok(), damaged_count), (is_damaged, is_damaged.into()));
+        }
     }
 }

@@ -9,8 +9,10 @@ use futures_timer::Delay;
 use futures_util::future::try_join_all;
 use tailfold_protocol::{
     Error, GroupId, NodeId, Timestamp,
+    archive::ArchiveConfig,
     backup::{BackupRequest, BackupStatus, Period, Verification},
     message::{Request, Response},
+    version::FormatVersion,
 };
 
 use crate::{Client, core::Recipient};
@@ -78,17 +80,24 @@ impl Client {
         self.request_backups(BackupRequest::GetStatus).await
     }
 
+    /// Returns the `[archive]` table with which the log nodes run, which is `Some(None)` without an
+    /// archive. Returns `None` if the metadata leader does not report it, as before format version 4.
+    pub async fn fetch_archive_config(&self) -> Result<Option<Option<ArchiveConfig>>, Error> {
+        if self.get_cluster_map().active_version < FormatVersion::V4 {
+            return Ok(None);
+        }
+        let request = Request::Backup(BackupRequest::GetStatus);
+        let response = self.send_request(Recipient::Leader(GroupId::METADATA), request).await?;
+        Ok(match expect_variant!(response, Response::Backup)? {
+            Some(status) => status.archive_config.and_then(|json| serde_json::from_str(&json).ok()),
+            None => Some(None),
+        })
+    }
+
     /// Waits until a restore would keep everything that was acknowledged before the call. Fails once
     /// the uploads have failed for the client's timeout.
     pub async fn wait_for_backup(&self) -> Result<ClusterBackup, Error> {
-        // A deposed leader can answer for its backup, but not these linearizable reads. A map's
-        // version is at least the time of its change.
-        let map = self.fetch_cluster_map().await?;
-        let shards = try_join_all(map.list_shards().map(|shard| self.fetch_shard_status(shard)));
-        let times = shards.await?.into_iter().map(|status| status.shard_time);
-        let time = times.fold(Timestamp(map.version.cast_signed()), Timestamp::max);
-        let time =
-            time.max(self.require_backups(BackupRequest::GetStatus).await?.get_latest_time());
+        let time = self.fetch_acknowledged_time().await?;
         self.poll_backups(BackupRequest::Upload { time }, |backup| {
             backup
                 .get_restorable_period()
@@ -102,14 +111,28 @@ impl Client {
     /// cluster first copies the objects of its source. Fails once an archive has been unavailable for
     /// the client's timeout.
     pub async fn verify_backup(&self) -> Result<BTreeMap<GroupId, Verification>, Error> {
-        let time = Timestamp(self.wait_for_backup().await?.get_latest_time().0 + 1);
-        self.poll_backups(BackupRequest::Verify { time }, |backup| {
-            let find_result = |(group, status): (_, BackupStatus)| {
-                Some((group, status.verification.filter(|result| result.started_at >= time)?))
-            };
-            backup.groups.into_iter().map(find_result).collect()
-        })
-        .await
+        let time = Timestamp(self.fetch_acknowledged_time().await?.0 + 1);
+        let results = self
+            .poll_backups(BackupRequest::Verify { time }, |backup| {
+                let find_result = |(group, status): (_, BackupStatus)| {
+                    Some((group, status.verification.filter(|result| result.started_at >= time)?))
+                };
+                backup.groups.into_iter().map(find_result).collect()
+            })
+            .await?;
+        // This rewrites the indexes, so it follows the pass that reports their damage.
+        self.wait_for_backup().await.map(|_| results)
+    }
+
+    /// Returns a time that is not before anything that was acknowledged before the call.
+    async fn fetch_acknowledged_time(&self) -> Result<Timestamp, Error> {
+        // A deposed leader can answer for its backup, but not these linearizable reads. A map's
+        // version is at least the time of its change.
+        let map = self.fetch_cluster_map().await?;
+        let shards = try_join_all(map.list_shards().map(|shard| self.fetch_shard_status(shard)));
+        let times = shards.await?.into_iter().map(|status| status.shard_time);
+        let time = times.fold(Timestamp(map.version.cast_signed()), Timestamp::max);
+        Ok(time.max(self.require_backups(BackupRequest::GetStatus).await?.get_latest_time()))
     }
 
     async fn poll_backups<T>(

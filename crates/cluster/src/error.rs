@@ -22,6 +22,18 @@ pub enum ClusterError {
     AlreadyRunning(PathBuf),
     #[error("{} configures a cluster of other machines; choose another --data-dir", .0.display())]
     NotLocal(PathBuf),
+    #[error(
+        "the cluster of {} has run from other directories, and an empty copy would replace its backup; \
+         choose another --data-dir",
+        .0.display()
+    )]
+    InstalledElsewhere(PathBuf),
+    #[error(
+        "cannot tell whether the cluster of {} has run from other directories; make its archive \
+         available or choose another --data-dir: {cause}",
+        directory.display()
+    )]
+    UnreadableArchive { directory: PathBuf, cause: String },
     #[error("cannot prepare the data directory of {node}: {cause}")]
     Bootstrap { node: NodeId, cause: String },
     #[error("port {0} is not free; choose another base port")]

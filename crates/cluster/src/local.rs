@@ -130,6 +130,32 @@ impl LocalCluster {
         })
     }
 
+    /// Fails if `path` holds a local cluster whose log nodes have never run there, unless its archive
+    /// shows that the cluster is new. Reads the archive with this process's credentials. Blocks.
+    pub fn refuse_installed_cluster(path: &Path) -> Result<(), ClusterError> {
+        if !ClusterDirectory::has_cluster(path) {
+            return Ok(());
+        }
+        let directory = ClusterDirectory::open(path)?;
+        let nodes = directory.list_nodes()?.into_iter().filter(|node| node.role == Role::Log);
+        let configs = nodes.map(|node| directory.load_node(node)).collect::<Result<Vec<_>, _>>()?;
+        let has_run = |config: &NodeConfig| {
+            let default_directory = config.data_dir.join(tailfold_log::WAL_DIRECTORY);
+            config.wal_dir.as_ref().unwrap_or(&default_directory).exists()
+        };
+        if configs.iter().any(has_run) || !configs.iter().any(has_loopback_address) {
+            return Ok(());
+        }
+        match configs.iter().find(|config| config.archive.is_some()).map(tailfold_log::has_backup) {
+            None | Some(Ok(false)) => Ok(()),
+            Some(Ok(true)) => Err(ClusterError::InstalledElsewhere(path.to_owned())),
+            Some(Err(error)) => Err(ClusterError::UnreadableArchive {
+                directory: path.to_owned(),
+                cause: error.to_string(),
+            }),
+        }
+    }
+
     pub fn get_directory(&self) -> &ClusterDirectory {
         &self.directory
     }

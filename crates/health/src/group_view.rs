@@ -54,7 +54,7 @@ impl GroupView<'_> {
 
     /// Returns whether the probes of the archive fail on `node`.
     pub(crate) fn lacks_archive(&self, node: NodeId) -> bool {
-        self.peers.get_health(node).is_some_and(|health| health.archive.failure_duration.is_some())
+        self.peers.get_health(node).is_some_and(|health| health.archive.failure_seconds.is_some())
     }
 
     /// Returns the recent worst time in which this node and a majority sync a vote, or `None` if too

@@ -25,7 +25,8 @@ pub use node::{
     get_group_directory, list_stored_groups, read_stored_map, write_bootstrap_marker,
 };
 pub use server::{
-    PreparedRestore, RestoreRequest, lock_directory, open_lanes, open_node, prepare_data_directory,
-    prepare_restore, prepare_restore_with, read_source_map, read_source_shard, run_node,
+    PreparedRestore, RestoreRequest, has_backup, lock_directory, open_lanes, open_node,
+    prepare_data_directory, prepare_restore, prepare_restore_with, read_source_map,
+    read_source_shard, run_node,
 };
 pub use stored_inputs::visit_stored_inputs;

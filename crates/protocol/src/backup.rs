@@ -43,7 +43,7 @@ pub enum BackupRequest {
 }
 
 /// The times from `start` to `end`, inclusive.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Period {
     pub start: Timestamp,
     pub end: Timestamp,
@@ -76,23 +76,40 @@ pub struct BackupStatus {
     /// The group's nodes that have been unable to use the archive for some seconds.
     #[serde(default, with = "crate::version::since_v4")]
     pub failing_nodes: Vec<NodeId>,
+    /// For the metadata group, the leader's [`ArchiveConfig`] in JSON, whose optional fields postcard cannot omit.
+    #[serde(default, with = "crate::version::since_v4")]
+    pub archive_config: Option<String>,
 }
+
+/// The [`BackupStatus::error`] of a leader whose archive has a batch with a higher override count.
+pub const REPLACED_HISTORY_ERROR: &str =
+    "an override has replaced this leader's history in the archive";
 
 /// A log node's access to the archive.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ArchiveHealth {
+    /// Whether its configuration has an archive.
+    pub has_archive: bool,
     /// Whether the node has ever read the archive's marker at its URL. No peer then creates one.
     pub has_seen_marker: bool,
     /// Of its configuration once it has seen the marker, and 0 before.
     pub restore_window_seconds: u32,
     /// For how long its probes have failed.
-    pub failure_duration: Option<Duration>,
+    pub failure_seconds: Option<u16>,
     /// Whether the upload of a group that it leads has failed or is overdue.
     pub has_stalled_upload: bool,
     /// Whether its writes have succeeded for some seconds, in which a leader's have failed.
     pub can_take_over: bool,
-    /// The latest batch of the metadata group that it knows its archive to hold.
+    /// In a restored cluster without an archive, whether its replicas have copied the source's files.
+    pub has_copied_files: bool,
+    /// Whether every log node responds to it.
+    pub reaches_all_nodes: bool,
+    /// The latest batch of the metadata group that its archive held when it was last readable.
     pub metadata_batch: Option<BatchId>,
+    /// The intersection of the latest restorable periods of the groups that it leads, which is empty
+    /// if `start > end`. It has no meaning unless the number of these periods is positive.
+    pub led_period: Period,
+    pub led_period_count: u16,
 }
 
 /// Distinguishes the batches that two copies of an archive have under one number.

@@ -38,7 +38,6 @@ pub struct Restores {
     initial_objects: Objects,
     /// When the clocks of the current cluster were set back, and by how much.
     clock_correction: Option<(Timestamp, Duration)>,
-    is_source_deleted: bool,
     pub counts: BTreeMap<&'static str, u64>,
 }
 
@@ -89,17 +88,6 @@ impl Simulation {
             .clock_correction
             .map(|(time, step)| step.min(now.duration_since(time) / 2));
         now.saturating_sub(lag.unwrap_or_default())
-    }
-
-    /// A node without data cannot start while the source is deleted and the archive is down. It would
-    /// exit and be restarted until the outage ends.
-    pub(crate) fn end_outage_before_restore(&mut self, node: NodeId) {
-        if self.restores.is_source_deleted {
-            let files = self.world.get_host(node).disk.list_files();
-            if files.iter().any(|(path, _)| path.ends_with("bootstrap")) {
-                self.set_archive_outage(false);
-            }
-        }
     }
 
     /// Replaces the cluster, whose history must be completely known, with a restored one.
@@ -193,7 +181,7 @@ impl Simulation {
         self.world = World::new(scheduler, config);
         self.world.network.max_latency = max_latency;
         self.faults.forget_hosts();
-        (self.restores.clock_correction, self.restores.is_source_deleted) = (None, false);
+        self.restores.clock_correction = None;
         let blocks_copies = self.draw_event("slow copies from the source", 0.3);
         self.get_bucket().lock_faults().blocks_copies = blocks_copies;
         let nodes = self.world.list_nodes(Role::Log);
@@ -288,7 +276,6 @@ impl Simulation {
         }
         self.verify_backup()?;
         self.get_bucket().delete_sources();
-        self.restores.is_source_deleted = true;
         Ok(())
     }
 

@@ -104,7 +104,6 @@ impl Simulation {
     /// Starts the node unless it runs. A client resumes its subscriptions.
     pub fn start_node(&mut self, node: NodeId) -> Result<(), Violation> {
         if self.world.get_host(node).process.is_none() {
-            self.end_outage_before_restore(node);
             self.world.start_process(node)?;
             if Traffic::CLIENTS.contains(&node) {
                 self.handle_client_start(node);

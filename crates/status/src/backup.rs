@@ -6,7 +6,7 @@ use serde::Serialize;
 use tailfold_client::{ClusterBackup, ClusterStatus};
 use tailfold_protocol::{
     Error,
-    backup::{DamagedObject, Period},
+    backup::{DamagedObject, Period, REPLACED_HISTORY_ERROR},
 };
 use utoipa::ToSchema;
 
@@ -93,6 +93,12 @@ impl BackupReport {
             None => "No complete backup is known".into(),
         };
         match &self.error {
+            Some(error) if error == REPLACED_HISTORY_ERROR => problems.push(Problem::new(
+                format!("{state}: {error}."),
+                "If the survivor of `force-sole-voter` has its data, stop the other log nodes and \
+                 empty their data directories. If it is lost, start it with an empty data directory \
+                 or drain it. The backup continues once every log node responds.",
+            )),
             Some(error) if age >= MAX_FAILING_AGE || self.latest_time.is_none() => {
                 problems.push(Problem::new(
                     format!("{state}: {error}."),

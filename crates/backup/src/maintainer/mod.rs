@@ -44,6 +44,8 @@ pub(super) struct Maintenance {
     unpublished_checkpoint: Option<CheckpointRef>,
     /// The size of the entries that this leader has uploaded since the last mark.
     entry_bytes: u64,
+    /// The index must name a batch that ends at or after this time.
+    index_time: Option<Timestamp>,
     /// A verification must start at or after this time.
     verification_time: Option<Timestamp>,
     /// The end of the last pass of the scrub, or the election.
@@ -73,6 +75,7 @@ impl Maintenance {
             is_checkpoint_requested: true,
             unpublished_checkpoint: None,
             entry_bytes: 0,
+            index_time: None,
             verification_time: None,
             scrubbed_at: now,
             tasks: Default::default(),
@@ -81,6 +84,15 @@ impl Maintenance {
 
     pub fn record_entries(&mut self, size_bytes: u64) {
         self.entry_bytes += size_bytes;
+    }
+
+    pub fn request_index(&mut self, time: Timestamp) {
+        self.index_time = self.index_time.max(Some(time));
+    }
+
+    /// Returns the end of the restorable period in the index that this leader wrote last.
+    pub fn get_indexed_time(&self) -> Option<Timestamp> {
+        Some(self.report.index?.restorable_period?.end)
     }
 
     pub fn request_verification(&mut self, time: Timestamp) {
@@ -192,14 +204,17 @@ impl Maintenance {
         match task {
             Task::UploadCheckpoint => false,
             Task::UpdateIndex => {
-                index.restorable_period.is_none_or(|period| period.end <= checkpoint.time)
+                let is_requested = self.get_indexed_time() < self.index_time
+                    && self.index_time <= batch.restorable_period.map(|period| period.end);
+                (is_requested || self.get_indexed_time() <= Some(checkpoint.time))
                     && index.recent_batch < batch.number
             }
             Task::DeleteObjects => index.has_expired_objects(),
             Task::CopyObjects => report.inherited_bytes > Some(0),
             Task::Verify | Task::Scrub if is_restored && report.inherited_bytes != Some(0) => false,
             Task::Verify => {
-                self.verification_time > verified_time && self.verification_time <= Some(batch.time)
+                self.verification_time > verified_time
+                    && self.verification_time <= batch.restorable_period.map(|period| period.end)
             }
             Task::Scrub => report.is_verifying || is_scrub_due,
         }

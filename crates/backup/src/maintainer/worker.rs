@@ -117,9 +117,13 @@ pub(super) struct Worker {
     /// The objects of the last checkpoint that remain to be copied, and those that were copied.
     inherited_objects: Vec<FileObject>,
     copied_names: BTreeSet<String>,
+    /// The deleted files of the expired checkpoint whose deletion is in progress.
+    deleted_names: BTreeSet<String>,
     /// The time of the last search for expired checkpoints.
     expiry_time: Timestamp,
     verifier: Option<Verifier>,
+    /// The start of the latest pass that satisfies a request, which a later request must not restart.
+    requested_pass_time: Option<Timestamp>,
 }
 
 impl Worker {
@@ -150,13 +154,20 @@ impl Worker {
             Task::UpdateIndex => self.update_index(context.get_chain(), arguments)?,
             Task::UploadCheckpoint => self.upload_checkpoint(context, arguments)?,
             Task::DeleteObjects => {
-                let mut index = self.report.index.expect("the index names the expired objects");
-                context.get_chain().delete_expired_objects(&mut index)?;
+                // The progress survives a failed request, or a long backlog could never complete.
+                let index = self.report.index.as_mut().expect("it names the expired objects");
+                context.get_chain().delete_expired_objects(index, &mut self.deleted_names)?;
+                let index = *index;
                 self.write_index(context.get_chain(), index)?;
             }
             Task::CopyObjects => self.copy_objects(context)?,
             Task::Verify | Task::Scrub => {
-                self.verifier.take_if(|pass| pass.result.started_at < arguments.verification_time);
+                self.verifier.take_if(|pass| {
+                    let time = pass.result.started_at;
+                    time < arguments.verification_time && Some(time) != self.requested_pass_time
+                });
+                let pass = self.verifier.get_or_insert_with(|| Verifier::new(arguments.batch));
+                self.requested_pass_time = Some(pass.result.started_at);
                 self.verify_objects(context, arguments, BYTES_PER_JOB)?;
             }
         }

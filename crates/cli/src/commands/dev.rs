@@ -56,6 +56,7 @@ struct Summary {
 pub fn run_command(arguments: Arguments) -> anyhow::Result<()> {
     let options = build_options(&arguments)?;
     let restore = RestoreReport::from_settings(&options.settings);
+    LocalCluster::refuse_installed_cluster(&arguments.data_dir)?;
     let mut cluster = LocalCluster::open(&arguments.data_dir, options)?;
     let log_config = cluster.get_config(cluster.list_nodes(Role::Log)[0])?;
     arguments.settings.restore.check_existing_cluster(log_config.restore.as_ref())?;

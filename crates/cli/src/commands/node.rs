@@ -138,6 +138,8 @@ async fn add_nodes(
         }
     };
     ensure!(!addresses.is_empty(), "pass the new node's address as {VALUE_NAME}");
+    // The tables in the cluster directory can be outdated.
+    let archive = if role == Role::Log { client.fetch_archive_config().await? } else { None };
     let mut nodes = Vec::new();
     for address in addresses {
         let spec = address.build_spec(directory.allocate_id(role, &map)?);
@@ -146,7 +148,11 @@ async fn add_nodes(
             bail!("{other} already has the address {address}; remove it first or use another port");
         }
         map = client.register_node(spec.id, address, &spec.zone).await?;
-        directory.add_node(&spec, &map)?;
+        let mut config = directory.add_node(&spec, &map)?;
+        if let Some(archive) = &archive {
+            config.archive.clone_from(archive);
+            config.save()?;
+        }
         nodes.push(spec);
     }
     Ok(nodes)

@@ -16,6 +16,8 @@ use super::{Lane, pending_job::PendingJob};
 use crate::node::NodeError;
 
 const DISK_CHECK_TICKS: u64 = 4;
+/// A node that awaits its cluster then exits, and repeats its restore at its next start.
+const JOIN_TIMEOUT_TICKS: u64 = 60 * TICKS_PER_SECOND;
 /// The controller's requests use a connection that does not exist, so responses are discarded. It
 /// sees their effect in the cluster map.
 const LOCAL_CONNECTION: ConnectionId = ConnectionId(u64::MAX);
@@ -26,10 +28,17 @@ pub struct NodeTasks {
     job: Option<PendingJob<Result<Option<u64>, NodeError>>>,
     stored_map_version: u64,
     has_removed_marker: bool,
+    /// Whether the node could not restore its replicas, and has no sign yet that its cluster has run.
+    is_awaiting_cluster: bool,
     archive_probe: tailfold_backup::ArchiveProbe,
 }
 
 impl Lane {
+    /// Keeps the bootstrap marker until a later map shows that the cluster has run.
+    pub(crate) fn await_cluster(&mut self) {
+        self.tasks.is_awaiting_cluster = true;
+    }
+
     pub(super) fn tick_node_tasks(&mut self, network: &mut dyn Network) -> Result<(), NodeError> {
         self.maintain_data_directory()?;
         self.probe_archive();
@@ -93,9 +102,9 @@ impl Lane {
     fn probe_archive(&mut self) {
         let (info, peers) = (&self.state.info, &self.state.peers);
         let nodes = info.map.list_nodes(Role::Log).filter(|(node, _)| *node != info.get_node_id());
-        let batches = nodes.filter_map(|(node, _)| peers.get_health(node)?.archive.metadata_batch);
+        let health: Vec<_> = nodes.map(|(node, _)| Some(peers.get_health(node)?.archive)).collect();
         let node = (&info.node.backup, &info.node.storage);
-        self.tasks.archive_probe.tick(info.now.monotonic, node, &*info.executor, batches.max());
+        self.tasks.archive_probe.tick(info.now.monotonic, node, &*info.executor, &health);
     }
 
     fn maintain_data_directory(&mut self) -> Result<(), NodeError> {
@@ -108,6 +117,11 @@ impl Lane {
             Some(Err(error)) => tracing::debug!(%error, "cannot maintain the data directory"),
             None => {}
         }
+        tasks.is_awaiting_cluster &=
+            lane.info.map.version <= lane.info.node.config.initial_map.version;
+        if tasks.is_awaiting_cluster && self.tick_count >= JOIN_TIMEOUT_TICKS {
+            return Err(NodeError::MissingSource);
+        }
         let map = Some(lane.info.map.clone()).filter(|map| map.version != tasks.stored_map_version);
         let is_due = self.tick_count.is_multiple_of(DISK_CHECK_TICKS)
             || lane.info.map.applications.len() > lane.info.node.get_stored_application_count();
@@ -115,8 +129,9 @@ impl Lane {
             return Ok(());
         }
 
-        let should_remove_marker =
-            !tasks.has_removed_marker && lane.writes.are_initial_records_durable();
+        let should_remove_marker = !tasks.has_removed_marker
+            && !tasks.is_awaiting_cluster
+            && lane.writes.are_initial_records_durable();
         tasks.has_removed_marker |= should_remove_marker;
         let node = lane.info.node.clone();
         let maintain = move || {

@@ -59,6 +59,11 @@ pub enum NodeError {
     #[error("cannot restore {}: {cause}", group.describe_group())]
     Restore { group: GroupId, cause: Box<RestoreError> },
     #[error(
+        "the source of the restore holds no backup, the archive is unavailable, and no peer runs the \
+         restored cluster; mount the source, or check the credentials"
+    )]
+    MissingSource,
+    #[error(
         "the virtual machine was restored from a snapshot; start the node again, and it catches up from its peers"
     )]
     SnapshotRestored,

@@ -14,5 +14,5 @@ pub use self::{
         PreparedRestore, RestoreRequest, prepare_restore, prepare_restore_with, read_source_map,
         read_source_shard,
     },
-    run::{prepare_data_directory, run_node},
+    run::{has_backup, prepare_data_directory, run_node},
 };

@@ -3,6 +3,7 @@
 use std::{collections::BTreeMap, sync::Arc};
 
 use rand::{RngExt, SeedableRng, rngs::Xoshiro256PlusPlus};
+use tailfold_backup::list_backed_up_groups;
 use tailfold_consensus::HardState;
 use tailfold_protocol::{GroupId, LaneId, Role, cluster::ClusterMap, replication::ReplicaId};
 use tailfold_storage::{
@@ -45,22 +46,45 @@ fn open_wal(
 }
 
 /// Returns whether a node without WAL records creates its replicas. Otherwise it joins its peers.
-fn is_initial_node(directory: &DataDirectory, storage: &Storage) -> Result<bool, NodeError> {
-    if directory.has_bootstrap_marker()? && storage.has_retired_source()? {
-        tracing::warn!("the source of the restore is deleted; the replicas join their peers");
+/// Returns `None` if it cannot restore them, and only a peer can show that the cluster has run.
+fn is_initial_node(
+    directory: &DataDirectory,
+    storage: &Storage,
+) -> Result<Option<bool>, NodeError> {
+    if !directory.has_bootstrap_marker()? {
+        return Ok(Some(false));
+    }
+    let is_retired = storage.has_retired_source()?;
+    if is_retired != Some(false) {
+        tracing::warn!(
+            "the source of the restore is deleted or not mounted; the replicas join their peers"
+        );
+    }
+    if is_retired == Some(true) {
         directory.remove_bootstrap_marker()?;
     }
-    directory.has_bootstrap_marker()
+    Ok(is_retired.map(|is_retired| !is_retired))
 }
 
-/// Returns the replicas that a new cluster places on this node.
-fn list_initial_groups(config: &LogConfig) -> Vec<(GroupId, StoredGroup)> {
+/// Returns the replicas that a new cluster places on this node. Omits the groups that have a backup:
+/// they have run, and a second history would replace that backup. Blocks.
+fn list_initial_groups(config: &LogConfig, storage: &Storage) -> Vec<(GroupId, StoredGroup)> {
     let map = &config.initial_map;
     let replica =
         ReplicaId { node_index: config.node.index, incarnation: ReplicaId::INITIAL_INCARNATION };
     let groups = map.list_groups().filter(|group| {
         map.get_placement(*group).is_some_and(|placement| placement.replicas.contains(&config.node))
     });
+    let groups: Vec<_> = groups.collect();
+    // A new cluster also starts while its archive is unavailable.
+    let started_groups = list_backed_up_groups(storage, &groups).unwrap_or_default();
+    if !started_groups.is_empty() {
+        tracing::warn!(
+            ?started_groups,
+            "the archive shows that these groups have run, so this node joins its peers; if none has its data, restore the backup with `tailfold init --restore-from`"
+        );
+    }
+    let groups = groups.into_iter().filter(|group| !started_groups.contains(group));
     groups.map(|group| (group, StoredGroup::Active(HardState::new(replica)))).collect()
 }
 
@@ -87,8 +111,12 @@ pub fn open_node(
     let mut groups: BTreeMap<_, _> =
         directory.list_groups()?.into_iter().map(|group| (group, None)).collect();
     let (mut initial_records, mut initial_groups) = (Vec::new(), Vec::new());
-    if recovery.groups.is_empty() && is_initial_node(&directory, &resources.storage)? {
-        for (group, stored) in list_initial_groups(&config) {
+    let is_initial = match recovery.groups.is_empty() {
+        true => is_initial_node(&directory, &resources.storage)?,
+        false => Some(false),
+    };
+    if is_initial == Some(true) {
+        for (group, stored) in list_initial_groups(&config, &resources.storage) {
             initial_records.push(stored.build_record(group));
             initial_groups.push(group);
             groups.insert(group, Some((stored, Vec::new())));
@@ -117,6 +145,9 @@ pub fn open_node(
         lanes.push(move || {
             let mut lane = Lane::open(id, node, executor, lane_groups, seed)?;
             records.into_iter().for_each(|records| lane.submit_initial_records(records));
+            if is_initial.is_none() {
+                lane.await_cluster();
+            }
             Ok(lane)
         });
     }

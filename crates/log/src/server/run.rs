@@ -4,9 +4,9 @@
 
 use std::{sync::Arc, time::Duration};
 
-use tailfold_backup::{NodeArchives, Registration};
+use tailfold_backup::{NodeArchives, Registration, list_backed_up_groups};
 use tailfold_flow_control::Isolation;
-use tailfold_protocol::{Role, machine::StateMachine, memory::MemoryBudget};
+use tailfold_protocol::{GroupId, Role, machine::StateMachine, memory::MemoryBudget};
 use tailfold_storage::{
     ObjectStores, Storage, StoreConfig,
     fs::{OsFileSystem, open_data_file_system},
@@ -37,6 +37,12 @@ const CONNECTION_MEMORY_PERCENT: usize = 20;
 pub fn prepare_data_directory(config: &NodeConfig) -> Result<(), NodeError> {
     create_private_directory(&config.data_dir)?;
     write_bootstrap_marker(&OsFileSystem, &config.data_dir)
+}
+
+/// Returns whether the archive of the log node of `config` holds a backup of its cluster. Blocks.
+pub fn has_backup(config: &NodeConfig) -> Result<bool, NodeError> {
+    let (storage, _) = create_storage(config, &config.create_memory_budget()?)?;
+    Ok(!list_backed_up_groups(&storage, &[GroupId::METADATA])?.is_empty())
 }
 
 fn create_storage(

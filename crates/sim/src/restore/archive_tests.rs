@@ -3,24 +3,24 @@
 use std::time::Duration;
 
 use tailfold_protocol::{
-    GroupId, NodeId, Role, Timestamp, backup::BackupRequest, message::Request,
+    GroupId, NodeId, Role, Timestamp,
+    backup::{BackupRequest, REPLACED_HISTORY_ERROR},
+    message::Request,
 };
-use tailfold_storage::StoreConfig;
+use tailfold_storage::{StoreConfig, fs::FileSystem};
 
 use super::{points::prepare_restore, status::POLL_INTERVAL};
 use crate::{
     Variant,
     profile::Profile,
     simulation::{MAX_STALL, Simulation},
-    world::{Bucket, Objects, Scheduler},
+    world::{Bucket, DATA_DIRECTORY, Objects, Scheduler},
 };
 
 const SHARD: GroupId = GroupId(0);
 
-/// Starts three log nodes with continuous traffic, and an archive that does not fail.
-fn start_simulation(configure: impl FnOnce(&mut StoreConfig)) -> Simulation {
-    let mut scheduler = Scheduler::new(0);
-    let profile = Profile {
+fn generate_profile(scheduler: &mut Scheduler) -> Profile {
+    Profile {
         variant: Variant::Restore,
         log_node_count: 3,
         replica_count: 3,
@@ -29,8 +29,14 @@ fn start_simulation(configure: impl FnOnce(&mut StoreConfig)) -> Simulation {
         short_audit_horizon: None,
         client_timeout: Duration::from_secs(30),
         max_operation_gap: Duration::from_millis(100),
-        ..Profile::generate(&mut scheduler)
-    };
+        ..Profile::generate(scheduler)
+    }
+}
+
+/// Starts three log nodes with continuous traffic, and an archive that does not fail.
+fn start_simulation(configure: impl FnOnce(&mut StoreConfig)) -> Simulation {
+    let mut scheduler = Scheduler::new(0);
+    let profile = generate_profile(&mut scheduler);
     let mut simulation = Simulation::start(profile, scheduler).unwrap();
     simulation.get_bucket().lock_faults().failed_changes = None;
     let config = &mut simulation.world.config;
@@ -83,6 +89,19 @@ impl Simulation {
     fn check_reported_time(&mut self) {
         self.check_reported_time_in(&self.get_bucket().clone());
     }
+}
+
+/// Starts a simulation in which log node 2 has an outdated copy of the archive at its URL.
+fn start_simulation_with_copy() -> (Simulation, NodeId) {
+    let mut simulation = start_simulation(|config| config.archive_after = Duration::from_hours(1));
+    let (bucket, node) =
+        (simulation.get_bucket().clone(), simulation.world.list_nodes(Role::Log)[2]);
+    simulation.world.kill_process(node);
+    bucket.lock_faults().substitutes.insert(node, Bucket::new(bucket.copy_objects(), 0));
+    simulation.run_for(Duration::from_secs(10)).unwrap();
+    simulation.start_node(node).unwrap();
+    simulation.run_for(MAX_STALL).unwrap();
+    (simulation, node)
 }
 
 fn replace_objects(bucket: &Bucket, objects: Objects) {
@@ -334,4 +353,154 @@ fn a_majority_that_an_override_has_replaced_stops_its_backup() {
     let backup = simulation.request_backup(BackupRequest::GetStatus).unwrap();
     assert!(backup.get_restorable_period().unwrap().start <= start, "{start}: {backup:?}");
     simulation.check_reported_time();
+}
+
+#[test]
+fn an_outage_of_the_archive_does_not_move_the_backup_to_a_copy() {
+    for restarts_nodes in [false, true] {
+        let (mut simulation, node) = start_simulation_with_copy();
+        simulation.set_archive_outage(true);
+        if restarts_nodes {
+            simulation.restart_log_nodes(|_| ());
+        }
+        simulation.run_for(Duration::from_secs(30)).unwrap();
+        simulation.set_archive_outage(false);
+        simulation.run_for(MAX_STALL).unwrap();
+        simulation.check_reported_time();
+        let backup = simulation.request_backup(BackupRequest::GetStatus).unwrap();
+        assert_eq!(backup.list_failing_nodes(), [node], "restarts_nodes={restarts_nodes}");
+    }
+}
+
+#[test]
+fn an_archive_that_is_added_to_all_nodes_but_one_receives_the_backup() {
+    let mut scheduler = Scheduler::new(0);
+    let mut simulation = Simulation::start(generate_profile(&mut scheduler), scheduler).unwrap();
+    simulation.get_bucket().lock_faults().failed_changes = None;
+    let (nodes, bucket) =
+        (simulation.world.list_nodes(Role::Log), simulation.world.config.archive.take());
+    nodes.iter().for_each(|node| simulation.world.kill_process(*node));
+    // The nodes forget that they have seen the marker.
+    for &node in &nodes {
+        let disk = simulation.world.get_host(node).disk.clone();
+        disk.resume();
+        let paths = disk.list_files().into_iter().map(|(path, _)| path);
+        for path in paths.filter(|path| path.to_string_lossy().contains("/archive-")) {
+            disk.remove_file(&path).unwrap();
+        }
+        simulation.start_node(node).unwrap();
+    }
+    simulation.world.config.archive = bucket;
+    replace_objects(simulation.get_bucket(), Objects::default());
+    for &node in &nodes[..2] {
+        simulation.run_for(MAX_STALL).unwrap();
+        simulation.world.kill_process(node);
+        simulation.start_node(node).unwrap();
+    }
+    simulation.run_for(2 * MAX_STALL).unwrap();
+    simulation.wait_for_backup();
+    let backup = simulation.request_backup(BackupRequest::GetStatus).unwrap();
+    assert_eq!(backup.list_failing_nodes(), [nodes[2]]);
+}
+
+#[test]
+fn the_backup_continues_after_the_survivor_of_an_override_loses_its_disk() {
+    let mut simulation = start_simulation(|config| config.archive_after = Duration::from_hours(1));
+    simulation.traffic.next_operation_at = None;
+    simulation.run_for(Duration::from_secs(2)).unwrap();
+    let nodes = simulation.world.list_nodes(Role::Log);
+    nodes[1..].iter().for_each(|node| simulation.world.kill_process(*node));
+    simulation.run_for(Duration::from_secs(3)).unwrap();
+    // The survivor runs in another simulation, so that this one's clients never learn its map.
+    let mut survivor = start_simulation(|config| config.archive_after = Duration::from_hours(1));
+    survivor.traffic.next_operation_at = None;
+    survivor.run_for(Duration::from_secs(2)).unwrap();
+    nodes[1..].iter().for_each(|node| survivor.world.kill_process(*node));
+    survivor.run_for(Duration::from_secs(3)).unwrap();
+    for group in survivor.list_groups() {
+        let recipient = tailfold_client::core::Recipient::Replica(group, nodes[0]);
+        survivor.send_request(recipient, Request::ForceSoleVoter, MAX_STALL).unwrap().unwrap();
+    }
+    survivor.wait_for_backup();
+    simulation.world.kill_process(nodes[0]);
+    replace_objects(simulation.get_bucket(), survivor.get_bucket().copy_objects());
+    nodes[1..].iter().for_each(|node| simulation.start_node(*node).unwrap());
+    simulation.run_for(MAX_STALL).unwrap();
+    let backup = simulation.request_backup(BackupRequest::GetStatus).unwrap();
+    assert_eq!(backup.find_error(), Some(REPLACED_HISTORY_ERROR));
+
+    simulation.world.get_host(nodes[0]).disk = Default::default();
+    simulation.start_node(nodes[0]).unwrap();
+    simulation.traffic.next_operation_at = Some(simulation.world.scheduler.now);
+    simulation.run_for(MAX_STALL).unwrap();
+    simulation.check_reported_time();
+}
+
+#[test]
+fn reinstalled_nodes_start_no_second_history_over_the_backup() {
+    check_reinstalled_nodes(false);
+}
+
+#[test]
+#[should_panic(expected = "check: ReplicaAgreement")]
+fn reinstalled_nodes_start_no_second_history_during_an_outage() {
+    check_reinstalled_nodes(true);
+}
+
+fn check_reinstalled_nodes(has_outage: bool) {
+    let mut simulation = start_simulation(|_| ());
+    simulation.traffic.next_operation_at = None;
+    simulation.wait_for_backup();
+    let nodes = simulation.world.list_nodes(Role::Log);
+    nodes.iter().for_each(|node| simulation.world.kill_process(*node));
+    let expected = simulation.get_bucket().copy_objects();
+    simulation.set_archive_outage(has_outage);
+    for node in nodes {
+        let disk = &mut simulation.world.get_host(node).disk;
+        *disk = Default::default();
+        tailfold_log::write_bootstrap_marker(disk, DATA_DIRECTORY.as_ref()).unwrap();
+        simulation.start_node(node).unwrap();
+    }
+    simulation.set_archive_outage(false);
+    simulation.run_for(MAX_STALL).unwrap();
+    assert!(simulation.get_bucket().copy_objects() == expected, "the backup has changed");
+}
+
+#[test]
+fn a_restore_notices_that_the_batches_of_a_confirmed_time_seem_missing() {
+    let mut simulation = start_simulation(|config| config.backup_checkpoint_bytes = 1 << 20);
+    simulation.wait_for_backup();
+    simulation.run_for(Duration::from_secs(5)).unwrap();
+    let intact_count = list_batch_names(simulation.get_bucket()).len();
+    simulation.run_for(POLL_INTERVAL).unwrap();
+    simulation.wait_for_backup();
+    // Without `s3:ListBucket`, a refused object looks like this.
+    let bucket = Bucket::new(simulation.get_bucket().copy_objects(), 0);
+    let names = list_batch_names(&bucket);
+    names[..names.len() - intact_count]
+        .iter()
+        .for_each(|name| bucket.apply_change((name.clone(), None)));
+    let error = prepare_restore(&bucket, None).unwrap_err().to_string();
+    assert!(error.contains("shard-0/batches/") && error.contains("--restore-time"), "{error}");
+}
+
+#[test]
+fn repeated_requests_for_a_verification_do_not_restart_its_pass() {
+    let mut simulation = start_simulation(|config| {
+        config.backup_interval = Duration::from_millis(50);
+        config.scrub_interval = Duration::from_hours(1);
+    });
+    // A pass over these batches takes many jobs.
+    simulation.run_for(Duration::from_secs(60)).unwrap();
+    let first_time = simulation.wait_for_backup();
+    let (mut time, deadline) = (first_time, simulation.world.scheduler.now + MAX_STALL);
+    loop {
+        let backup = simulation.request_backup(BackupRequest::Verify { time }).unwrap();
+        let status = &backup.groups[&SHARD];
+        if status.verification.as_ref().is_some_and(|result| result.started_at >= first_time) {
+            return;
+        }
+        assert!(simulation.world.scheduler.now < deadline, "no pass ends: {status:?}");
+        time = status.restorable_period.unwrap().end;
+    }
 }

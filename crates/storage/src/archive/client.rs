@@ -26,6 +26,8 @@ const PART_SIZE_BYTES: usize = 8 << 20;
 /// A read times out after this long, plus its duration at `MIN_READ_BYTES_PER_SECOND`.
 const READ_TIMEOUT: Duration = Duration::from_secs(2);
 const MIN_READ_BYTES_PER_SECOND: u64 = 512 << 10;
+/// Below the prefix of a `file:` archive. No object's name contains `#`.
+const STAGING_DIRECTORY: &str = "#staging";
 /// No object has this name.
 const ABSENT_NAME: &str = "absent";
 /// For this long after a 404, a 403 never means a missing object. Then a changed policy can apply.
@@ -76,7 +78,11 @@ impl ObjectStoreArchive {
                     return Err("kms_key_id needs an s3:// URL".into());
                 }
                 let root = url.to_file_path().map_err(|()| URL_ERROR)?;
-                (Box::new(LocalFileSystem::new().with_fsync(true)), Some(ArchiveDirectory { root }))
+                let staging_directory = root.join(prefix).join(STAGING_DIRECTORY);
+                (
+                    Box::new(LocalFileSystem::new().with_fsync(true)),
+                    Some(ArchiveDirectory { root, staging_directory }),
+                )
             }
             _ => return Err(URL_ERROR.into()),
         };
@@ -279,7 +285,11 @@ impl Archive for ObjectStoreArchive {
     }
 
     fn delete_object(&self, name: &str) -> io::Result<()> {
-        match self.wait_for(self.store.delete(&self.get_path(name)?)) {
+        let path = self.get_path(name)?;
+        if let Some(directory) = &self.directory {
+            directory.remove_upload_files(&get_file_path(&path)?)?;
+        }
+        match self.wait_for(self.store.delete(&path)) {
             Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(()),
             result => result,
         }
@@ -327,7 +337,34 @@ mod tests {
     fn refuses_an_outdated_update_in_a_directory() {
         let directory = tempfile::tempdir().unwrap();
         check_overlapping_updates(format!("file://{}", directory.path().display()), None);
-        assert_eq!(std::fs::read_dir(directory.path().join("updates")).unwrap().count(), 2);
+        assert_eq!(count_files(directory.path()), 2);
+    }
+
+    fn count_files(path: &std::path::Path) -> usize {
+        let count_entries = |entries: std::fs::ReadDir| {
+            entries.map(|entry| count_files(&entry.unwrap().path())).sum()
+        };
+        std::fs::read_dir(path).map_or(1, count_entries)
+    }
+
+    #[test]
+    fn a_deletion_removes_what_an_interrupted_upload_has_staged() {
+        let directory = tempfile::tempdir().unwrap();
+        let url = format!("file://{}", directory.path().display());
+        let archive =
+            ObjectStoreArchive::new(&ArchiveConfig { url, ..ArchiveConfig::default() }, "cluster")
+                .unwrap();
+        // The upload's process dies after its first piece, and another one deletes objects.
+        let mut counts = Vec::new();
+        let mut pieces = std::iter::once(Ok("records".into())).chain(std::iter::once_with(|| {
+            for name in ["shard-1/batch", "shard-0/batch"] {
+                archive.delete_object(name).unwrap();
+                counts.push(count_files(directory.path()));
+            }
+            Err(io::ErrorKind::Interrupted.into())
+        }));
+        archive.put_object("shard-0/batch", &mut pieces).unwrap_err();
+        assert_eq!(counts, [1, 0]);
     }
 
     #[test]

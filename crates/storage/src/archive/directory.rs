@@ -1,4 +1,5 @@
-//! The writes of a `file:` archive. Each stages its content in a file, and then renames it.
+//! The writes of a `file:` archive. Each stages its content in a file, and then renames it. An
+//! upload stages it in a separate directory, in which the object's deletion finds what a crash has left.
 //!
 //! Only the owner can read an object, unless the root is a group's shared directory (mode `g+ws`).
 
@@ -11,6 +12,7 @@ use std::{
 
 use bytes::Bytes;
 use tempfile::NamedTempFile;
+use xxhash_rust::xxh3::xxh3_64;
 
 use super::{ObjectUpdate, skip_missing};
 
@@ -20,6 +22,8 @@ const SHARED_DIRECTORY_MODE: u32 = 0o2020;
 pub(super) struct ArchiveDirectory {
     /// It is never created, because it can be a mount point.
     pub root: PathBuf,
+    /// Holds the files of the uploads in progress. It is below `root`.
+    pub staging_directory: PathBuf,
 }
 
 impl ArchiveDirectory {
@@ -35,13 +39,13 @@ impl ArchiveDirectory {
         path: &Path,
         pieces: &mut dyn Iterator<Item = io::Result<Bytes>>,
     ) -> io::Result<()> {
-        let staged = self.create_staging_file(path, "#")?;
+        let staged = self.create_upload_file(path)?;
         write_pieces(staged, pieces)?.persist(path)?;
         sync_parent(path)
     }
 
     pub fn create_file(&self, path: &Path, content: Bytes) -> io::Result<()> {
-        let staged = self.create_staging_file(path, "#")?;
+        let staged = self.create_upload_file(path)?;
         write_pieces(staged, [Ok(content)])?.persist_noclobber(path)?;
         sync_parent(path)
     }
@@ -52,28 +56,46 @@ impl ArchiveDirectory {
     /// then renames its staging file. Of two overlapping writers, at least one loses its staging
     /// file, so no other rename succeeds between a successful writer's read and its rename.
     pub fn update_file(&self, path: &Path, update: &mut ObjectUpdate<'_>) -> io::Result<()> {
-        const INFIX: &str = ".staged-";
-        let staged = self.create_staging_file(path, INFIX)?;
-        let (directory, prefix) = (get_parent(path), get_staging_prefix(path, INFIX));
-        for entry in fs::read_dir(directory)? {
-            let name = entry?.file_name();
-            if name.to_string_lossy().starts_with(&prefix) && !staged.path().ends_with(&name) {
-                skip_missing(fs::remove_file(directory.join(name)))?;
-            }
-        }
+        let prefix =
+            format!("{}.staged-", path.file_name().expect("an object has a name").display());
+        let staged = self.create_staging_file(path, get_parent(path), &prefix)?;
+        remove_files(get_parent(path), &prefix, Some(staged.path()))?;
         let content = update(skip_missing(fs::read(path))?.map(Into::into));
         write_pieces(staged, [content])?.persist(path)?;
         sync_parent(path)
     }
 
-    fn create_staging_file(&self, path: &Path, infix: &str) -> io::Result<NamedTempFile> {
+    /// Removes the content that uploads of the object at `path` have staged.
+    pub fn remove_upload_files(&self, path: &Path) -> io::Result<()> {
+        skip_missing(remove_files(&self.staging_directory, &self.get_upload_prefix(path), None))
+            .map(drop)
+    }
+
+    fn create_upload_file(&self, path: &Path) -> io::Result<NamedTempFile> {
+        self.create_staging_file(path, &self.staging_directory, &self.get_upload_prefix(path))
+    }
+
+    /// It is the same for nodes that mount the root at different paths.
+    fn get_upload_prefix(&self, path: &Path) -> String {
+        let name = path.strip_prefix(&self.root).unwrap_or(path);
+        format!("{:016x}#", xxh3_64(name.as_os_str().as_encoded_bytes()))
+    }
+
+    /// Creates a file in `directory` that can become the object at `path`.
+    fn create_staging_file(
+        &self,
+        path: &Path,
+        directory: &Path,
+        prefix: &str,
+    ) -> io::Result<NamedTempFile> {
         let root_mode = self.require_root()?.permissions().mode();
         let is_shared = root_mode & SHARED_DIRECTORY_MODE == SHARED_DIRECTORY_MODE;
         let directory_mode = if is_shared { 0o770 } else { 0o700 };
         self.create_directory(get_parent(path), directory_mode)?;
-        (tempfile::Builder::new().prefix(&get_staging_prefix(path, infix)).rand_bytes(16))
+        self.create_directory(directory, directory_mode)?;
+        (tempfile::Builder::new().prefix(prefix).rand_bytes(16))
             .permissions(fs::Permissions::from_mode(directory_mode & 0o666))
-            .tempfile_in(get_parent(path))
+            .tempfile_in(directory)
     }
 
     /// Durably creates `path` and its ancestors below the root.
@@ -93,8 +115,17 @@ fn get_parent(path: &Path) -> &Path {
     path.parent().expect("an object is below the root")
 }
 
-fn get_staging_prefix(path: &Path, infix: &str) -> String {
-    format!("{}{infix}", path.file_name().expect("an object has a name").display())
+/// Removes the files in `directory` whose names start with `prefix`, except `kept_path`.
+fn remove_files(directory: &Path, prefix: &str, kept_path: Option<&Path>) -> io::Result<()> {
+    for entry in fs::read_dir(directory)? {
+        let name = entry?.file_name();
+        if name.to_string_lossy().starts_with(prefix)
+            && !kept_path.is_some_and(|path| path.ends_with(&name))
+        {
+            skip_missing(fs::remove_file(directory.join(name)))?;
+        }
+    }
+    Ok(())
 }
 
 fn write_pieces(
@@ -118,7 +149,10 @@ mod tests {
         for (root_mode, expected_bits) in [(0o755, 0o400), (0o777, 0o400), (0o2775, 0o440)] {
             let root = tempfile::tempdir().unwrap();
             fs::set_permissions(&root, fs::Permissions::from_mode(root_mode)).unwrap();
-            let directory = ArchiveDirectory { root: root.path().into() };
+            let directory = ArchiveDirectory {
+                root: root.path().into(),
+                staging_directory: root.path().join("staging"),
+            };
             let paths = ["a/b/put", "a/b/created", "a/b/updated", "a/b", "a"]
                 .map(|name| root.path().join(name));
             directory.put_file(&paths[0], &mut [Ok("x".into())].into_iter()).unwrap();

@@ -29,13 +29,23 @@ const MAX_MARKER_BYTES: u64 = 4096;
 /// Several objects are probed, so that the loss of one does not stop a shard's archival.
 const PROBED_OBJECT_COUNT: usize = 3;
 
+/// How a verification treats a store without a marker, which this node has never seen there.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum MissingMarker {
+    Refuse,
+    Accept,
+    Create,
+}
+
 pub(crate) struct ArchiveIdentity {
     url: String,
     marker: Bytes,
-    /// Holds an empty file for each URL at which this node has seen the marker.
+    /// Holds a file for each URL at which this node has seen the marker.
     data_directory: PathBuf,
     /// The file for this URL.
     record_name: String,
+    /// The content of that file at the node's start.
+    initial_record: Bytes,
     has_seen_marker: AtomicBool,
     /// Objects that this node's stores referenced when they were opened.
     recovered_objects: Mutex<Vec<String>>,
@@ -54,7 +64,22 @@ impl ArchiveIdentity {
         let names = file_system.list_directory(&data_directory).unwrap_or_default();
         let has_seen_marker = names.contains(&record_name).into();
         let (url, recovered_objects) = (url.to_owned(), Mutex::default());
-        Self { url, marker, data_directory, record_name, has_seen_marker, recovered_objects }
+        let read_record = || -> io::Result<Bytes> {
+            let path = data_directory.join(&record_name);
+            let file = file_system.open_file(&path, WriteMode::Buffered)?;
+            let mut content = vec![0; file.get_size_bytes()?.min(MAX_MARKER_BYTES) as usize];
+            file.read_exact_at(&mut content, 0).map(|()| content.into())
+        };
+        let initial_record = read_record().unwrap_or_default();
+        Self {
+            url,
+            marker,
+            data_directory,
+            record_name,
+            initial_record,
+            has_seen_marker,
+            recovered_objects,
+        }
     }
 
     pub fn record_opened_store(&self, manifest: &Manifest) {
@@ -66,7 +91,7 @@ impl ArchiveIdentity {
         archive: &dyn Archive,
         file_system: &dyn FileSystem,
         expected_objects: &[String],
-        may_be_new: bool,
+        missing_marker: MissingMarker,
     ) -> io::Result<()> {
         // The record precedes the read, because another job can create the marker meanwhile.
         let has_seen_marker =
@@ -87,11 +112,14 @@ impl ArchiveIdentity {
             }
             Err(error) if error.kind() == io::ErrorKind::NotFound => {
                 if expected_objects.is_empty() {
-                    if has_seen_marker || !may_be_new {
+                    if has_seen_marker || missing_marker == MissingMarker::Refuse {
                         return Err(self.describe_mismatch("its identity object is missing"));
                     }
                     let recovered_objects = self.recovered_objects.lock().clone();
                     self.require_any_object(archive, &recovered_objects)?;
+                    if missing_marker == MissingMarker::Accept {
+                        return Ok(());
+                    }
                 }
                 archive.put_object(MARKER_NAME, &mut [Ok(self.marker.clone())].into_iter())?;
             }
@@ -148,7 +176,26 @@ impl Storage {
     /// Like [`Self::verify_archive`], and marks an empty store as the archive if this node knows of
     /// no archived segment and has never seen the marker. No peer may have seen it either. Blocks.
     pub fn initialize_archive(&self) -> Result<(), StorageError> {
-        self.verify_identity(&[], true)
+        self.verify_identity(&[], MissingMarker::Create)
+    }
+
+    /// Like [`Self::initialize_archive`], and creates no marker. Blocks.
+    pub fn verify_new_archive(&self) -> Result<(), StorageError> {
+        self.verify_identity(&[], MissingMarker::Accept)
+    }
+
+    /// Returns what [`Self::write_archive_record`] had stored for this URL at the node's start.
+    pub fn get_archive_record(&self) -> Bytes {
+        let identity = self.archive_identity.as_ref();
+        identity.map(|identity| identity.initial_record.clone()).unwrap_or_default()
+    }
+
+    /// Overwrites the start of the file for this URL, which exists once the node has seen the marker.
+    /// It does not wait for the disk, so `content` needs a checksum. Blocks.
+    pub fn write_archive_record(&self, content: &[u8]) -> io::Result<()> {
+        let Some(identity) = &self.archive_identity else { return Ok(()) };
+        let path = identity.data_directory.join(&identity.record_name);
+        self.file_system.open_file(&path, WriteMode::Buffered)?.write_all_at(content, 0)
     }
 
     /// Replaces an empty object in the archive. Blocks.
@@ -167,19 +214,19 @@ impl Storage {
 
     /// Like [`Self::verify_archive`], and also requires the segments that `manifest` has archived.
     pub(crate) fn verify_archive_of(&self, manifest: &Manifest) -> Result<(), StorageError> {
-        self.verify_identity(&list_latest_objects(manifest), false)
+        self.verify_identity(&list_latest_objects(manifest), MissingMarker::Refuse)
     }
 
     fn verify_identity(
         &self,
         expected_objects: &[String],
-        may_be_new: bool,
+        missing_marker: MissingMarker,
     ) -> Result<(), StorageError> {
         let (Some(archive), Some(identity)) = (&self.archive, &self.archive_identity) else {
             return Ok(());
         };
         identity
-            .verify_archive(&**archive, &*self.file_system, expected_objects, may_be_new)
+            .verify_archive(&**archive, &*self.file_system, expected_objects, missing_marker)
             .map_err(|error| StorageError::new_unavailable(MARKER_NAME, error))
     }
 }

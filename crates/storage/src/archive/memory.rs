@@ -21,6 +21,10 @@ pub struct MemoryArchive {
     pub read_names: Mutex<BTreeSet<String>>,
     pub is_down: AtomicBool,
     pub is_corrupting: AtomicBool,
+    /// If set, deletions fail after this many have succeeded.
+    pub remaining_deletion_count: Mutex<Option<usize>>,
+    /// This many of the next calls of `put_object` fail.
+    pub failing_upload_count: Mutex<usize>,
 }
 
 impl MemoryArchive {
@@ -44,6 +48,10 @@ impl Archive for MemoryArchive {
         name: &str,
         pieces: &mut dyn Iterator<Item = io::Result<Bytes>>,
     ) -> io::Result<()> {
+        if let count @ 1.. = &mut *self.failing_upload_count.lock() {
+            *count -= 1;
+            return Err(io::ErrorKind::TimedOut.into());
+        }
         self.check_availability()?;
         let mut content = pieces.collect::<io::Result<Vec<_>>>()?.concat();
         if self.is_corrupting.load(Ordering::Relaxed) {
@@ -90,6 +98,9 @@ impl Archive for MemoryArchive {
 
     fn delete_object(&self, name: &str) -> io::Result<()> {
         self.check_availability()?;
+        if let Some(count) = self.remaining_deletion_count.lock().as_mut() {
+            *count = count.checked_sub(1).ok_or(io::ErrorKind::TimedOut)?;
+        }
         self.objects.lock().remove(name);
         Ok(())
     }

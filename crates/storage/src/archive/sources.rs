@@ -3,6 +3,7 @@
 //! An inherited object keeps its name when it is copied, so every archive that has it is equivalent.
 
 use std::{
+    collections::BTreeSet,
     io::{self, ErrorKind},
     ops::Range,
     sync::Arc,
@@ -10,6 +11,7 @@ use std::{
 };
 
 use bytes::Bytes;
+use parking_lot::Mutex;
 use tailfold_protocol::{GroupId, Timestamp};
 use xxhash_rust::xxh3::Xxh3;
 
@@ -28,9 +30,25 @@ pub struct Sources {
     pub time: Timestamp,
     /// The first one holds the backup.
     pub archives: Vec<SourceArchive>,
+    /// The groups whose other replicas have copied all their files.
+    copied_groups: Arc<Mutex<BTreeSet<GroupId>>>,
 }
 
 impl Sources {
+    pub fn new(time: Timestamp, archives: Vec<SourceArchive>) -> Self {
+        Self { time, archives, copied_groups: Arc::default() }
+    }
+
+    /// Records whether the peers can replace the files of `group` that the sources refuse.
+    pub fn set_peer_copies(&self, group: GroupId, has_copies: bool) {
+        let mut groups = self.copied_groups.lock();
+        if has_copies {
+            groups.insert(group)
+        } else {
+            groups.remove(&group)
+        };
+    }
+
     /// Applies [`SourceArchive::with_retries`] to each archive.
     pub fn with_retries(self) -> Self {
         Self {
@@ -177,21 +195,26 @@ impl Storage {
         };
         // A source can be unmounted, or the operator has deleted it because the backup no longer needs
         // it. A replica that was down meanwhile must then copy the file from a peer.
+        let is_retired = || match (&self.archive, &self.sources) {
+            (None, Some(sources)) => Ok(sources.copied_groups.lock().contains(&group)),
+            _ => self.has_independent_backup(group),
+        };
         match failure.or_else(find_absent_source) {
-            Some(error) if !(is_refusal(&error) && self.has_independent_backup(group)?) => {
-                Err(error)
-            }
+            Some(error) if !(is_refusal(&error) && is_retired()?) => Err(error),
             _ => Err(ErrorKind::NotFound.into()),
         }
     }
 
-    /// Returns whether the source is gone and this cluster has run without this node. Blocks.
-    pub fn has_retired_source(&self) -> Result<bool, StorageError> {
-        let Some(sources) = self.get_sources() else { return Ok(false) };
+    /// Returns whether the source is gone and this cluster has run without this node. Returns `None` if
+    /// the source is gone and the archive, which would show that, is unavailable. Blocks.
+    pub fn has_retired_source(&self) -> Result<Option<bool>, StorageError> {
+        let Some(sources) = self.get_sources() else { return Ok(Some(false)) };
         let source: &dyn Archive = &sources.archives[0].clone().with_retries();
         let result = match source.require_marker() {
-            Err(error) if is_refusal(&error) => self.has_independent_backup(GroupId::METADATA),
-            result => result.map(|()| false),
+            Err(error) if is_refusal(&error) => {
+                Ok(self.has_independent_backup(GroupId::METADATA).ok())
+            }
+            result => result.map(|()| Some(false)),
         };
         result.map_err(|error| StorageError::new_unavailable(MARKER_NAME, error))
     }
@@ -223,5 +246,26 @@ impl Storage {
             }
             Ok(piece)
         })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::{MemoryArchive, StoreConfig, fs::MemoryFileSystem};
+
+    #[test]
+    fn a_file_of_a_deleted_source_counts_as_lost_once_the_peers_have_copies() {
+        let deleted = SourceArchive::new(Arc::new(MemoryArchive::default()));
+        let storage = Storage::new(StoreConfig::default(), Arc::new(MemoryFileSystem::new()))
+            .with_sources(Sources::new(Timestamp(0), vec![deleted]));
+        storage.get_sources().unwrap().set_peer_copies(GroupId(1), true);
+        let errors = [GroupId(0), GroupId(1)].map(|group| {
+            storage
+                .read_inherited_range(group, "file", 0..1, SearchOrder::SourcesFirst)
+                .unwrap_err()
+                .kind()
+        });
+        assert_eq!(errors, [ErrorKind::NotADirectory, ErrorKind::NotFound]);
     }
 }

@@ -8,7 +8,7 @@ use std::{
 };
 
 use serde_json::Value;
-use tailfold_protocol::{Role, Timestamp, archive::ArchiveConfig, text::parse_time};
+use tailfold_protocol::{NodeId, Role, Timestamp, archive::ArchiveConfig, text::parse_time};
 use tailfold_transport::CLOCK_OFFSET_VARIABLE;
 use tempfile::{TempDir, tempdir};
 
@@ -432,4 +432,82 @@ async fn the_backup_continues_after_all_clocks_are_set_back() {
         );
     }
     fixture.run_command("backup verify", "").await.get_text();
+}
+
+#[tokio::test]
+async fn dev_refuses_a_directory_whose_cluster_has_run_elsewhere() {
+    let (mut fixture, archive) = start_fixture().await;
+    wait_for_backup(&fixture).await;
+    fixture.cluster.kill_nodes();
+    // The administrator's directory has the configurations, and no data.
+    let installed = fixture.cluster.get_directory().get_path();
+    let copy = installed.with_file_name("copy");
+    let entries = walkdir::WalkDir::new(installed).into_iter().filter_entry(|entry| {
+        !entry.path().parent().is_some_and(|parent| parent.ends_with("data"))
+    });
+    for entry in entries.map(Result::unwrap) {
+        let path = copy.join(entry.path().strip_prefix(installed).unwrap());
+        if entry.file_type().is_dir() {
+            fs::create_dir(path).unwrap();
+        } else {
+            fs::copy(entry.path(), path).unwrap();
+        }
+    }
+    let reply = fixture.run_command("dev --data-dir copy", "").await;
+    reply.assert_command_failure("would replace its backup");
+    archive.close().unwrap();
+    let reply = fixture.run_command("dev --data-dir copy", "").await;
+    reply.assert_command_failure("make its archive available");
+}
+
+#[tokio::test]
+async fn an_unreadable_latest_cluster_does_not_hide_the_id_of_its_source() {
+    let (mut fixture, archive) = start_fixture().await;
+    wait_for_backup(&fixture).await;
+    let source_directory = get_cluster_directory(&fixture, &archive);
+    fixture.restore_cluster(None, Some(create_directory_archive(archive.path()))).await;
+    wait_for_backup(&fixture).await;
+    fixture.cluster.kill_nodes();
+    fs::remove_dir_all(get_cluster_directory(&fixture, &archive).join("backup")).unwrap();
+    let source_id = source_directory.file_name().unwrap().display();
+    let reply = run_init(&fixture, archive.path(), "refused").await;
+    reply.assert_command_failure(&format!("--restore-cluster chooses another: {source_id}"));
+}
+
+#[tokio::test]
+async fn an_added_log_node_gets_the_archive_with_which_the_cluster_runs() {
+    let (mut fixture, _archive) = start_fixture().await;
+    let nodes = fixture.cluster.list_nodes(Role::Log);
+    let expected = fixture.cluster.get_config(nodes[0]).unwrap().archive.clone();
+    // The running nodes keep their table, like installed ones whose copies are outdated.
+    for node in nodes {
+        let outdated = ArchiveConfig { url: "file:///outdated".into(), ..ArchiveConfig::default() };
+        fixture.cluster.update_config(node, |config| config.archive = Some(outdated)).unwrap();
+    }
+    fixture.run_command("node add log 127.0.0.1:1", "").await.get_text();
+    let added = fixture.cluster.get_directory().load_node(NodeId::new(Role::Log, 3)).unwrap();
+    assert_eq!(added.archive, expected);
+}
+
+#[tokio::test]
+async fn a_reinstalled_node_joins_a_restored_cluster_without_its_source_and_its_archive() {
+    let (mut fixture, archive) = start_fixture().await;
+    wait_for_backup(&fixture).await;
+    let source_directory = get_cluster_directory(&fixture, &archive);
+    fixture.restore_cluster(None, Some(create_directory_archive(archive.path()))).await;
+    wait_until_independent(&fixture).await;
+    fs::remove_dir_all(source_directory).unwrap();
+    let (node, unmounted) = (NodeId::new(Role::Log, 2), tempdir().unwrap());
+    fixture.cluster.kill_node(node).unwrap();
+    let config = fixture.cluster.get_config(node).unwrap();
+    fs::remove_dir_all(&config.data_dir).unwrap();
+    tailfold_log::prepare_data_directory(config).unwrap();
+    fs::rename(archive.path(), unmounted.path().join("archive")).unwrap();
+
+    fixture.cluster.start_node(node, &[]).unwrap();
+    let marker = fixture.cluster.get_config(node).unwrap().data_dir.join("bootstrap");
+    let has_joined = async || {
+        !marker.exists() && fixture.run_command("status --check --nodes-only", "").await.status == 0
+    };
+    wait_until("the node has joined its peers", has_joined).await.unwrap();
 }
