@@ -6,6 +6,7 @@
 //!   the guests do.
 //! - A workload in which messages wait is held for a receiver only if a message makes it send
 //!   several. A cycle that does not grow therefore drains, and one that grows is paused.
+//! - Only a workload whose messages can lead back to its application is paused. Others are held.
 
 use std::collections::BTreeSet;
 
@@ -33,6 +34,20 @@ pub(crate) fn measure_receiver_load(backlog: Backlog) -> ReceiverLoad {
         true => ReceiverLoad::Backlogged { message_count: backlog.message_count },
         false => ReceiverLoad::Normal,
     }
+}
+
+/// Returns whether a message to `start` can lead to one to `target`. A workload can run any deployment.
+fn can_reach_application(state: &ShardState, start: AppId, target: AppId) -> bool {
+    let directory = state.channels.outbox.get_directory();
+    let (mut reached, mut pending) = (BTreeSet::from([start]), vec![start]);
+    while !reached.contains(&target)
+        && let Some(app) = pending.pop()
+    {
+        let names = state.list_deployments(app).iter().flat_map(|deployment| &deployment.send_to);
+        let receivers = names.filter_map(|name| directory.applications.get(name).copied());
+        pending.extend(receivers.filter(|receiver| reached.insert(*receiver)));
+    }
+    reached.contains(&target)
 }
 
 /// What a step needs credit for. It remains after a step without credit is discarded.
@@ -150,8 +165,12 @@ impl Credit<'_> {
         let input_end = step.input_end.max(workload.input_tail);
         let other_count = input_end.0 - workload.position.next_input_offset.0 - message_count;
         let multiplies_messages = step.branching_count > other_count;
-        let is_loop = multiplies_messages
-            && (message_count > MAX_LOOP_MESSAGE_COUNT || receiver > Some(ReceiverState::Draining));
+        let closes_loop = |channel: &OutboundChannel| {
+            (message_count > MAX_LOOP_MESSAGE_COUNT
+                || find_state(channel) > Some(ReceiverState::Draining))
+                && can_reach_application(state, channel.receiver, step.app)
+        };
+        let is_loop = multiplies_messages && step.channels.iter().flatten().any(closes_loop);
         let is_backlogged = receiver.is_some_and(|state| state < ReceiverState::Looping);
         if is_loop && state.active_version >= FormatVersion::V3 {
             StepAdmission::PauseLoop

@@ -218,6 +218,20 @@ async fn a_message_loop_is_paused_until_a_deployment_ends_it() {
     let reply = fixture.run_command("status --check", "").await;
     assert!(reply.status == 1 && reply.text.contains("paused workloads"), "{reply:?}");
 
+    // `shop` also doubles messages, but none can return to it, so it is not paused.
+    fixture.send("PUT /v1/apps/shop?send_to=sink", FORWARDER).await.parse_json();
+    let orders = FORWARDER.replace(r#""sink""#, r#""shop""#);
+    fixture.send("PUT /v1/apps/orders?send_to=shop", orders).await.parse_json();
+    for order_count in 1..=10 {
+        fixture.send("POST /v1/apps/orders/workloads/0/inputs", "data").await.parse_json();
+        let is_processed = async || {
+            let reply = fixture.get("/v1/apps/shop/workloads/0").await;
+            assert!(!reply.text.contains("message_loop"), "{reply:?}");
+            reply.status == 200 && reply.parse_json()["next_input_offset"] == 2 * order_count
+        };
+        wait_until("the order's messages are processed", is_processed).await.unwrap();
+    }
+
     fixture.write_file("fixed.wat", looping.replace("(call $forward (local.get $length))", ""));
     fixture.run_checked("deploy sink fixed.wat").await;
     let is_drained = async || {
