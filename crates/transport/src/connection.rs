@@ -53,6 +53,7 @@ pub(crate) struct Connection {
     pub(crate) address: String,
     /// The other IP addresses of a host name, which are dialed if the current one fails.
     pub(crate) untried_addresses: Vec<SocketAddr>,
+    pub(crate) dialed_address: Option<SocketAddr>,
     pub(crate) is_inbound: bool,
     /// `None` while resolving.
     pub(crate) socket: Option<OwnedFd>,
@@ -104,6 +105,7 @@ impl Connection {
             deadline: MonotonicTime::default(),
             address,
             untried_addresses: Vec::new(),
+            dialed_address: None,
             is_inbound: false,
             socket: None,
             awaits_writability: false,

@@ -6,7 +6,7 @@
 use std::{
     collections::{BTreeSet, VecDeque},
     io,
-    net::{SocketAddr, ToSocketAddrs},
+    net::SocketAddr,
     os::fd::OwnedFd,
     sync::Arc,
     time::Duration,
@@ -15,7 +15,7 @@ use std::{
 use rustix::event::epoll::{self, EventData, EventFlags};
 use tailfold_protocol::{
     ConnectionId, MonotonicTime, Role,
-    machine::{Event, JobClass, Network, SegmentCounts, Target},
+    machine::{Event, Network, SegmentCounts, Target},
     memory::{MemoryBudget, MemoryCharge},
     message::Message,
     version::FormatVersion,
@@ -119,14 +119,28 @@ impl Connections {
                 }
             }
             Notification::Resolved { connection: id, addresses } => {
-                let Some(connection) = self.connections.get_mut(&id) else { return };
-                let address = addresses.and_then(|addresses| {
-                    connection.untried_addresses = addresses;
-                    connection.untried_addresses.pop().ok_or(io::ErrorKind::NotFound.into())
-                });
-                self.dial_address(id, address)
+                self.use_addresses(id, addresses)
             }
         }
+    }
+
+    /// Dials the first of `addresses`. A connection that is dialing its name's last known addresses
+    /// starts again only if they have changed.
+    fn use_addresses(&mut self, id: ConnectionId, addresses: io::Result<Vec<SocketAddr>>) {
+        let Some(connection) = self.connections.get_mut(&id) else { return };
+        let is_changed = addresses.as_ref().is_ok_and(|addresses| {
+            !connection.dialed_address.is_some_and(|address| addresses.contains(&address))
+        });
+        if !(connection.phase == Phase::Resolving
+            || connection.phase == Phase::Connecting && is_changed)
+        {
+            return;
+        }
+        let address = addresses.and_then(|addresses| {
+            connection.untried_addresses = addresses;
+            connection.untried_addresses.pop().ok_or(io::ErrorKind::NotFound.into())
+        });
+        self.dial_address(id, address)
     }
 
     fn adopt_socket(
@@ -150,6 +164,10 @@ impl Connections {
 
     fn dial_address(&mut self, id: ConnectionId, address: io::Result<SocketAddr>) {
         let Some(connection) = self.connections.get_mut(&id) else { return };
+        if let Some(socket) = connection.socket.take() {
+            let _ = epoll::delete(&self.epoll, socket);
+        }
+        connection.dialed_address = address.as_ref().ok().copied();
         connection.deadline = Clock::read_monotonic_time() + CONNECT_TIMEOUT;
         let result = address
             .map_err(|cause| ConnectionError::Resolution {
@@ -247,9 +265,6 @@ impl Connections {
             && matches!(error, ConnectionError::Io(_) | ConnectionError::Timeout(_))
             && let Some(address) = connection.untried_addresses.pop()
         {
-            if let Some(socket) = connection.socket.take() {
-                let _ = epoll::delete(&self.epoll, socket);
-            }
             return self.dial_address(id, Ok(address));
         }
         let Some(connection) = self.remove_connection(id) else { return };
@@ -337,13 +352,6 @@ pub(crate) fn report_refusal(peer: &str, error: &ConnectionError) {
     }
 }
 
-/// Returns the IP addresses of `address`. The last one is tried first, and IPv4 ones are last.
-fn resolve_address(address: &str) -> io::Result<Vec<SocketAddr>> {
-    let mut addresses: Vec<_> = address.to_socket_addrs()?.rev().collect();
-    addresses.sort_by_key(SocketAddr::is_ipv4);
-    Ok(addresses)
-}
-
 impl Network for Connections {
     fn connect(&mut self, target: &Target) -> ConnectionId {
         let id = self.allocate_id();
@@ -363,11 +371,14 @@ impl Network for Connections {
             self.dial_address(id, Ok(address));
         } else {
             let handle = self.handle.clone();
-            let job = Box::new(move || {
-                let addresses = resolve_address(&address);
+            let callback = Box::new(move |addresses| {
                 handle.send_notification(Notification::Resolved { connection: id, addresses });
             });
-            self.endpoint.get_resolver_pools().submit_job(JobClass::Foreground, job, None);
+            if let Some(addresses) =
+                self.endpoint.get_resolver().resolve_address(&address, callback)
+            {
+                self.use_addresses(id, Ok(addresses));
+            }
         }
         id
     }

@@ -5,9 +5,10 @@ use std::{collections::BTreeMap, sync::Arc};
 use tailfold_protocol::{NodeId, machine::Target};
 
 use crate::{
-    EventLoop, JobPools, NodeConfig, TransportError,
+    EventLoop, NodeConfig, TransportError,
     credentials::{CredentialStore, Credentials},
     listener::Listener,
+    resolver::Resolver,
     socket_limits::SocketLimits,
 };
 
@@ -18,8 +19,7 @@ pub struct Endpoint(Arc<Shared>);
 struct Shared {
     credentials: CredentialStore,
     address_overrides: BTreeMap<NodeId, String>,
-    /// Separate from the node's pools, so that an unresponsive name server delays no other job.
-    resolver_pools: JobPools,
+    resolver: Resolver,
 }
 
 impl Endpoint {
@@ -29,7 +29,7 @@ impl Endpoint {
         Ok(Self(Arc::new(Shared {
             credentials: CredentialStore::open(&config.directory, config.id)?,
             address_overrides: config.address_overrides.clone(),
-            resolver_pools: JobPools::new(),
+            resolver: Resolver::default(),
         })))
     }
 
@@ -70,7 +70,7 @@ impl Endpoint {
         self.0.address_overrides.get(&target.node).unwrap_or(&target.address)
     }
 
-    pub(crate) fn get_resolver_pools(&self) -> &JobPools {
-        &self.0.resolver_pools
+    pub(crate) fn get_resolver(&self) -> &Resolver {
+        &self.0.resolver
     }
 }

@@ -1,0 +1,16 @@
+# Slow name lookups stopped output
+
+**Found by** a model's independent test with failing name servers, on release 0.3.0.
+
+**How it showed.** With lookups of 5 s and one dead log node, 11 of 48 workloads had no output after 90 s. Timeouts of a
+dead node's name alone stopped all 48 after the agents restarted.
+
+**Cause.** Each connection attempt queued its own lookup in a small pool. Attempts repeat every 2 s, so the queue grew,
+and no result arrived before its attempt had ended.
+
+**Fix.** The resolver keeps each name's last addresses, which an attempt dials at once. Each name has at most one lookup
+in progress, on its own thread. An attempt that is still dialing starts again if the addresses have changed.
+
+**Cost.** A name that no longer resolves keeps its last addresses. The certificate check refuses another node there.
+
+**Tests.** `a_blocked_lookup_delays_neither_other_names_nor_its_known_addresses` in `crates/transport/src/resolver.rs`.
