@@ -53,22 +53,36 @@ impl Client {
         &self,
         app: AppId,
         key: &str,
-        Receipt { offset, timestamp, .. }: Receipt,
+        receipt: Receipt,
         wait: Duration,
     ) -> impl Future<Output = Result<Option<OutputBatch>, Error>> + use<> {
+        let outputs = self.request_outputs(app, key, receipt, wait);
+        async move { outputs.await.unwrap_or(Ok(None)) }
+    }
+
+    /// Like [`Self::wait_for_outputs`], and returns `None` if the shard has not answered.
+    pub fn request_outputs(
+        &self,
+        app: AppId,
+        key: &str,
+        Receipt { offset, timestamp, .. }: Receipt,
+        wait: Duration,
+    ) -> impl Future<Output = Option<Result<Option<OutputBatch>, Error>>> + use<> {
         let query = WorkloadQuery::OutputsOfInput { offset, timestamp, wait };
         let response = (self.check_wait(wait))
             .map(|()| self.with_timeout(RESPONSE_TIMEOUT).read_workload(app, key, query));
         async move {
-            match response?.await {
-                Ok(ShardResponse::NotProcessed)
-                | Err(
+            match async { response?.await }.await {
+                Ok(ShardResponse::NotProcessed) => Some(Ok(None)),
+                Err(
                     Error::Unavailable(_)
                     | Error::ArchiveUnavailable(_)
                     | Error::Overloaded(_)
                     | Error::NotLeader { .. },
-                ) => Ok(None),
-                response => expect_variant!(response?, ShardResponse::Outputs).map(Some),
+                ) => None,
+                response => Some(response.and_then(|response| {
+                    expect_variant!(response, ShardResponse::Outputs).map(Some)
+                })),
             }
         }
     }

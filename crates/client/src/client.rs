@@ -52,6 +52,21 @@ pub(crate) struct Shared {
     map_cache: MapCache,
 }
 
+/// Cancels a read when it is dropped before the response.
+struct ReadGuard {
+    client: Client,
+    group: GroupId,
+    caller: Option<Arc<()>>,
+}
+
+impl Drop for ReadGuard {
+    fn drop(&mut self) {
+        if self.caller.take().is_some() {
+            self.client.get_driver(self.group).send_command(ClientCore::remove_cancelled_reads);
+        }
+    }
+}
+
 impl Client {
     /// Starts the client and waits until one log node has sent the cluster map.
     pub async fn connect(config: ClientConfig) -> Result<Self, ConnectError> {
@@ -180,7 +195,8 @@ impl Client {
         &self.shared.drivers[usize::from(lane.0) % self.shared.drivers.len()]
     }
 
-    /// Sends `request` at once, so several of the returned futures run concurrently.
+    /// Sends `request` at once, so several of the returned futures run concurrently. Dropping the future
+    /// of a workload's read cancels it.
     pub fn send_request(
         &self,
         recipient: Recipient,
@@ -190,18 +206,28 @@ impl Client {
         let (sender, receiver) = oneshot::channel();
         let client = self.clone();
         let retry_policy = self.retry_policy;
+        let is_read = matches!(request, Request::Shard(ShardRequest::Read { .. }));
+        let mut guard = ReadGuard { client, group, caller: is_read.then(Arc::default) };
+        let caller = guard.caller.as_ref().map(Arc::downgrade);
         self.get_driver(group).send_command(move |core, now| {
             let callback = Box::new(move |result| drop(sender.send(result)));
-            core.submit_request(now, recipient, request, retry_policy, callback);
+            match caller {
+                Some(caller) => {
+                    core.submit_read(now, recipient, request, retry_policy, (callback, caller))
+                }
+                None => core.submit_request(now, recipient, request, retry_policy, callback),
+            }
         });
         async move {
-            let response = receiver.await.map_err(|_| describe_stopped_client())??;
+            let result = receiver.await;
+            guard.caller = None;
+            let response = result.map_err(|_| describe_stopped_client())??;
             // The caller must see its own change in `get_cluster_map`.
             if let Response::Metadata(
                 MetadataResponse::ClusterMap(map) | MetadataResponse::Changed(map),
             ) = &response
             {
-                client.shared.map_cache.publish_map(map.clone());
+                guard.client.shared.map_cache.publish_map(map.clone());
             }
             Ok(response)
         }

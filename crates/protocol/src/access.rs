@@ -158,6 +158,13 @@ impl Grant {
         self.non_idempotent_appends != NonIdempotentAppends::Refused
     }
 
+    /// Returns whether the token may learn that `app` can send to `receiver`. A replay of `app`
+    /// depends on its receivers.
+    pub fn can_describe_receiver(&self, app: &str, receiver: &str) -> bool {
+        self.authorize_action(Action::Audit, Scope::Application(app)).is_ok()
+            || self.authorize_action(Action::Describe, Scope::Application(receiver)).is_ok()
+    }
+
     pub fn has_expired(&self, time: Timestamp) -> bool {
         self.expires_at.is_some_and(|expires_at| expires_at <= time)
     }

@@ -13,8 +13,8 @@ use std::{collections::BTreeSet, fmt};
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    DeploymentId, Digest, Error, deployment::Deployment, fault::FaultPolicy, limits::MAX_KEY_BYTES,
-    version::FormatVersion,
+    DeploymentId, Digest, Error, access::Grant, deployment::Deployment, fault::FaultPolicy,
+    limits::MAX_KEY_BYTES, version::FormatVersion,
 };
 
 const MILLION: u32 = 1_000_000;
@@ -65,6 +65,11 @@ impl Canary {
         self.keys
             .iter()
             .try_for_each(|key| Error::check_size("a canary key", key.len(), MAX_KEY_BYTES))
+    }
+
+    /// Removes the keys outside the prefix of `grant`.
+    pub fn restrict_to_scope(&mut self, grant: &Grant) {
+        self.keys.retain(|key| key.starts_with(&grant.key_prefix));
     }
 
     pub fn includes_key(&self, key: &str) -> bool {

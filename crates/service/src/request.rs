@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use tailfold_protocol::{
-    AppId, ConnectionId, Error, RequestId, Role,
+    AppId, ConnectionId, Error, RequestId, Role, Timestamp,
     access::{Action, Grant, Scope},
     cluster::ClusterMap,
     message::{Message, Response},
@@ -63,6 +63,19 @@ impl Session {
             return Ok(None);
         }
         map.find_grant(&self.token_hash.ok_or(Error::Unauthenticated)?).map(Some)
+    }
+
+    /// Like [`Self::find_grant`], and fails if the token has expired at `time`. The metadata group
+    /// removes an expired token, but it can be unavailable.
+    pub fn find_valid_grant<'a>(
+        &self,
+        map: &'a ClusterMap,
+        time: Timestamp,
+    ) -> Result<Option<&'a Grant>, Error> {
+        match self.find_grant(map)? {
+            Some(grant) if grant.has_expired(time) => Err(Error::Unauthenticated),
+            grant => Ok(grant),
+        }
     }
 
     /// Returns `map` without its tokens unless the peer checks or administers them, and without

@@ -1,9 +1,11 @@
 //! Decides how to answer a read that has passed its barrier.
 
-use std::time::Duration;
+use std::{borrow::Cow, time::Duration};
 
 use tailfold_protocol::{
     AppId, Error, InputOffset, OutputOffset, OutputSequence, Timestamp, WorkloadIndex,
+    access::Grant,
+    deployment::Deployment,
     kafka::{KafkaQuery, KafkaResponse},
     key_search::KeySearch,
     limits::MAX_KEY_BYTES,
@@ -13,6 +15,7 @@ use tailfold_protocol::{
     release::find_page_length,
     shard::{LogKind, ShardRequest, ShardResponse, WorkloadQuery, WorkloadRef},
 };
+use tailfold_service::get_application_name;
 use tailfold_shard_state::{ShardState, fingerprint_workload};
 use tailfold_storage::{Expiry, GroupStore, Query};
 
@@ -34,6 +37,14 @@ pub enum Answer {
     Subscribe { app: AppId, key_prefix: String, from: OutputSequence, credit_bytes: u32 },
 }
 
+/// Returns `deployment` of `app` without the names and keys outside the scope of `grant`.
+fn restrict_deployment(deployment: &Deployment, app: &str, grant: &Grant) -> Deployment {
+    let mut deployment = deployment.clone();
+    deployment.send_to.retain(|receiver| grant.can_describe_receiver(app, receiver));
+    deployment.canary.iter_mut().for_each(|canary| canary.restrict_to_scope(grant));
+    deployment
+}
+
 pub fn select_answer(
     describer: &Describer<'_, '_>,
     store: &GroupStore,
@@ -52,7 +63,16 @@ pub fn select_answer(
         ShardRequest::ListDeployments { app, after } => {
             let start = after.unwrap_or_default().0 as usize;
             let newer = state.list_deployments(*app).get(start..).unwrap_or_default();
-            let length = after.and_then(|_| find_page_length(newer)).unwrap_or(newer.len());
+            let map = describer.context.cluster_map;
+            let newer = match read.session.find_grant(map)? {
+                Some(grant) if !grant.is_unscoped() => {
+                    let name = get_application_name(map, *app)?;
+                    let restrict = |deployment| restrict_deployment(deployment, name, grant);
+                    Cow::Owned(newer.iter().map(restrict).collect())
+                }
+                _ => Cow::Borrowed(newer),
+            };
+            let length = after.and_then(|_| find_page_length(&*newer)).unwrap_or(newer.len());
             ShardResponse::Deployments(newer[..length].to_vec())
         }
         ShardRequest::GetModule { app, deployment } => {

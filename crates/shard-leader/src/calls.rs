@@ -9,7 +9,7 @@ use std::{
 };
 
 use tailfold_protocol::{
-    AppId, ConnectionId, Error, InputOffset, MonotonicTime, WorkloadIndex, limits::MAX_CALL_WAIT,
+    AppId, Error, InputOffset, MonotonicTime, WorkloadIndex, limits::MAX_CALL_WAIT,
 };
 use tailfold_service::Requester;
 
@@ -80,8 +80,8 @@ impl Calls {
         self.deadlines.first().map(|(deadline, _)| *deadline)
     }
 
-    pub fn handle_disconnection(&mut self, connection: ConnectionId) {
-        let keys = self.waiting.keys().filter(|(.., requester)| requester.connection == connection);
+    pub fn cancel_calls(&mut self, is_cancelled: impl Fn(Requester) -> bool) {
+        let keys = self.waiting.keys().filter(|(.., requester)| is_cancelled(*requester));
         for key in keys.copied().collect::<Vec<_>>() {
             self.remove_call(key);
         }

@@ -10,10 +10,14 @@ mod producers;
 mod requests;
 mod router;
 mod send_interval;
+mod shard_probes;
 mod subscriptions;
 mod wait_reporter;
 
-use std::{sync::Arc, time::Duration};
+use std::{
+    sync::{Arc, Weak},
+    time::Duration,
+};
 
 use tailfold_protocol::{
     Error, GroupId, MonotonicTime, Now, RequestId,
@@ -116,7 +120,36 @@ impl ClientCore {
         policy: impl Into<RetryPolicy>,
         callback: ResponseCallback,
     ) {
-        self.requests.submit_request(now.monotonic, recipient, request, policy.into(), callback);
+        self.requests.submit_request(
+            now.monotonic,
+            recipient,
+            request,
+            policy.into(),
+            (callback, None),
+        );
+    }
+
+    /// Like [`Self::submit_request`] for a read of a shard. It is cancelled, without a call of
+    /// `callback`, once `caller` has no strong reference. Call [`Self::remove_cancelled_reads`] then.
+    pub(crate) fn submit_read(
+        &mut self,
+        now: Now,
+        recipient: Recipient,
+        request: Request,
+        policy: RetryPolicy,
+        (callback, caller): (ResponseCallback, Weak<()>),
+    ) {
+        self.requests.submit_request(
+            now.monotonic,
+            recipient,
+            request,
+            policy,
+            (callback, Some(caller)),
+        );
+    }
+
+    pub(crate) fn remove_cancelled_reads(&mut self, now: Now) {
+        self.requests.schedule_cancellation(now.monotonic);
     }
 
     /// Appends records that all belong to `shard`, after the earlier ones with the same `failure_flag`,
@@ -143,7 +176,7 @@ impl ClientCore {
                 Recipient::Leader(shard),
                 request,
                 policy,
-                Box::new(drop),
+                (Box::new(drop), None),
             );
         }
     }
@@ -182,7 +215,11 @@ impl StateMachine for ClientCore {
             router: &mut self.router,
             request_count: &mut self.request_count,
         };
-        match Owner::from_request_id(id) {
+        let owner = Owner::from_request_id(id);
+        if let Owner::Subscription(shard) = owner {
+            self.subscriptions.record_response(shard, &result);
+        }
+        match owner {
             Owner::Request => self.requests.handle_response(context, id, result),
             Owner::Subscription(_) if self.subscriptions.is_current(id) => {
                 self.subscriptions.handle_response(context, id, result);

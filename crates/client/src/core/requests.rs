@@ -1,12 +1,16 @@
 //! Requests with one response. Each is idempotent, so it is resent after any transient failure.
 
-use std::{collections::BTreeMap, time::Duration};
+use std::{
+    collections::BTreeMap,
+    sync::{Arc, Weak},
+    time::Duration,
+};
 
 use tailfold_protocol::{
-    Error, GroupId, MonotonicTime, NodeId, RequestId,
+    AppId, Error, GroupId, MonotonicTime, NodeId, RequestId,
     message::{Message, Request, Response},
     metadata::{MetadataRequest, MetadataResponse},
-    shard::{Append, ShardRequest, WorkloadQuery},
+    shard::{Append, ShardRequest, WorkloadQuery, WorkloadRef},
     time::select_earliest,
     version::FormatVersion,
     wait::BatchWait,
@@ -19,7 +23,10 @@ use super::{
     router::{Destination, ROUTE_RETRY_INTERVAL},
 };
 
+/// Applies to the waiting reads of each application, and to all other requests together.
 const MAX_PENDING_REQUESTS: usize = 1 << 16;
+/// One pass over the requests removes all that were cancelled within this time.
+const CANCELLATION_DELAY: Duration = Duration::from_millis(100);
 
 /// Receives the final result of one request.
 pub type ResponseCallback = Box<dyn FnOnce(Result<Response, Error>) + Send>;
@@ -62,9 +69,16 @@ struct PendingRequest {
     retries_archive_errors: bool,
     is_change: bool,
     may_have_taken_effect: bool,
+    /// The request is cancelled once this has no strong reference.
+    caller: Option<Weak<()>>,
+    _counter: Arc<()>,
 }
 
 impl PendingRequest {
+    fn is_cancelled(&self) -> bool {
+        self.caller.as_ref().is_some_and(|caller| caller.strong_count() == 0)
+    }
+
     fn find_destination(&self, context: &mut Context<'_>) -> Option<Destination> {
         match self.recipient {
             Recipient::Leader(group) => context.router.find_leader(context.now, group),
@@ -120,6 +134,8 @@ pub(super) struct Requests {
     submitted: Vec<PendingRequest>,
     /// No request in `sent` or `delayed` needs attention earlier, unless a route changes.
     next_check: Option<MonotonicTime>,
+    /// By the application of a waiting read. Each pending request holds a reference.
+    counters: BTreeMap<Option<AppId>, Arc<()>>,
 }
 
 impl Requests {
@@ -138,18 +154,18 @@ impl Requests {
         })
     }
 
+    pub(super) fn schedule_cancellation(&mut self, now: MonotonicTime) {
+        self.next_check = select_earliest(self.next_check, Some(now + CANCELLATION_DELAY));
+    }
+
     pub(super) fn submit_request(
         &mut self,
         now: MonotonicTime,
         recipient: Recipient,
         request: Request,
         RetryPolicy { timeout, retries_archive_errors }: RetryPolicy,
-        callback: ResponseCallback,
+        (callback, caller): (ResponseCallback, Option<Weak<()>>),
     ) {
-        if self.sent.len() + self.delayed.len() + self.submitted.len() >= MAX_PENDING_REQUESTS {
-            let cause = format!("the client has {MAX_PENDING_REQUESTS} unanswered requests");
-            return callback(Err(Error::Overloaded(cause)));
-        }
         let wait = match &request {
             Request::Shard(ShardRequest::Read {
                 query:
@@ -161,6 +177,17 @@ impl Requests {
             }) => tailfold_protocol::live_query::TIMEOUT,
             _ => Duration::ZERO,
         };
+        let counter = self.counters.entry(match &request {
+            Request::Shard(ShardRequest::Read {
+                workload: WorkloadRef::Key { app, .. }, ..
+            }) if !wait.is_zero() => Some(*app),
+            _ => None,
+        });
+        let counter = counter.or_default();
+        if Arc::strong_count(counter) > MAX_PENDING_REQUESTS {
+            let cause = format!("the client has {MAX_PENDING_REQUESTS} unanswered requests");
+            return callback(Err(Error::Overloaded(cause)));
+        }
         let (Recipient::Leader(group) | Recipient::Replica(group, _)) = recipient;
         self.submitted.push(PendingRequest {
             recipient,
@@ -180,6 +207,8 @@ impl Requests {
             last_error: None,
             retries_archive_errors,
             may_have_taken_effect: false,
+            caller,
+            _counter: counter.clone(),
         });
     }
 
@@ -229,8 +258,20 @@ impl Requests {
         self.next_check
     }
 
-    /// Returns to `submitted` each request that timed out or whose destination changed.
+    /// Returns to `submitted` each request that timed out or whose destination changed, and removes
+    /// the cancelled ones.
     fn abandon_transmissions(&mut self, context: &mut Context<'_>) {
+        for (id, request) in self.sent.extract_if(.., |_, request| request.is_cancelled()) {
+            let (Recipient::Leader(group) | Recipient::Replica(group, _)) = request.recipient;
+            // A leader ends any read with this id.
+            let message = build_request(
+                group,
+                Request::Shard(ShardRequest::Unsubscribe { subscription: id }),
+            );
+            if let Some(destination) = request.destination {
+                context.network.send(destination.connection, &message);
+            }
+        }
         let abandoned = self.sent.extract_if(.., |_, request| {
             let check_time = request.retry_time.min(request.deadline);
             if context.now >= request.retry_time {
@@ -254,7 +295,9 @@ impl Requests {
     }
 
     fn send_request(&mut self, context: &mut Context<'_>, mut request: PendingRequest) {
-        if let Some(error) = request.find_final_error(context) {
+        if request.is_cancelled() {
+            return;
+        } else if let Some(error) = request.find_final_error(context) {
             return request.fail_request(error);
         }
         let (now, deadline) = (context.now, request.deadline);

@@ -21,6 +21,7 @@ use super::{
     context::{Context, Owner, build_request},
     is_transient,
     router::{Destination, ROUTE_RETRY_INTERVAL},
+    shard_probes::ShardProbes,
 };
 use crate::error::describe_wrong_response;
 
@@ -125,12 +126,13 @@ pub(super) struct Subscriptions {
     credited: Vec<SubscriptionId>,
     cancelled: Vec<Stream>,
     next_check: Option<MonotonicTime>,
+    probes: ShardProbes,
 }
 
 impl Subscriptions {
     pub(super) fn new(timeout: Duration) -> Self {
-        let (streams, by_request, credited, cancelled, next_check) = Default::default();
-        Self { timeout, streams, by_request, credited, cancelled, next_check }
+        let (streams, by_request, credited, cancelled, next_check, probes) = Default::default();
+        Self { timeout, streams, by_request, credited, cancelled, next_check, probes }
     }
 
     pub(super) fn subscribe(&mut self, id: SubscriptionId, subscription: ShardSubscription) {
@@ -163,6 +165,28 @@ impl Subscriptions {
 
     pub(super) fn is_current(&self, request_id: RequestId) -> bool {
         self.by_request.contains_key(&request_id)
+    }
+
+    /// Call for each response to a subscription or a probe of `shard`.
+    pub(super) fn record_response(&mut self, shard: GroupId, result: &Result<Response, Error>) {
+        if !matches!(result, Err(Error::NotLeader { .. })) {
+            self.probes.record_response(shard);
+        }
+    }
+
+    /// Ends the requests at the shards that have not answered a probe. They are then sent again, and
+    /// fail at their deadline.
+    fn probe_shards(&mut self, context: &mut Context<'_>) {
+        let accepted = self.streams.values().filter(|stream| stream.deadline.is_none());
+        let accepted =
+            accepted.filter_map(|stream| Some((&stream.subscription, stream.request?.0)));
+        let failed_shards = self.probes.run_round(context, accepted);
+        for stream in self.streams.values_mut() {
+            if stream.deadline.is_none() && failed_shards.contains(&stream.subscription.shard) {
+                stream.cancel_request(context, &mut self.by_request);
+                self.next_check = Some(context.now);
+            }
+        }
     }
 
     pub(super) fn handle_response(
@@ -232,6 +256,9 @@ impl Subscriptions {
         for mut stream in self.cancelled.drain(..) {
             stream.cancel_request(context, &mut self.by_request);
         }
+        if context.now >= self.probes.get_next_round() {
+            self.probe_shards(context);
+        }
         if has_route_changed || self.next_check.is_some_and(|time| time <= context.now) {
             self.check_streams(context);
         }
@@ -249,7 +276,8 @@ impl Subscriptions {
                 );
             }
         }
-        self.next_check
+        let next_round = (!self.streams.is_empty()).then(|| self.probes.get_next_round());
+        select_earliest(self.next_check, next_round)
     }
 
     /// Subscribes each stream that has no request at the current leader.

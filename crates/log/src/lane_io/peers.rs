@@ -175,7 +175,14 @@ impl Peers {
             let is_link_needed = peer.needed_until >= self.tick_count;
             let is_keepalive_due = (is_link_needed || peer.is_needed_by_peer)
                 && self.tick_count >= peer.next_keepalive_tick;
-            if peer.outbox.is_empty() && !is_keepalive_due {
+            // One lane distributes the map for the whole node. A new token waits for no keepalive.
+            let known_version = peer.health.map_or(u64::MAX, |(health, _)| health.map_version);
+            let is_map_missing = self.lane == map.get_lane(GroupId::METADATA)
+                && known_version < map.version
+                && !map.removed_nodes.contains(node);
+            let is_map_due =
+                is_map_missing && peer.link.is_some() && peer.sent_map_version < map.version;
+            if peer.outbox.is_empty() && !is_keepalive_due && !is_map_due {
                 continue;
             }
             if peer.link.is_none() && is_link_needed && self.tick_count >= peer.next_connect_tick {
@@ -204,12 +211,7 @@ impl Peers {
                     break;
                 }
             }
-            // One lane distributes the map for the whole node.
-            let known_version = peer.health.map_or(u64::MAX, |(health, _)| health.map_version);
-            if self.lane == map.get_lane(GroupId::METADATA)
-                && known_version.max(peer.sent_map_version) < map.version
-                && !map.removed_nodes.contains(node)
-            {
+            if is_map_missing && peer.sent_map_version < map.version {
                 peer.sent_map_version = map.version;
                 network.send(link, &Message::ClusterMap(map.clone()));
             }
@@ -244,4 +246,63 @@ fn count_batch_messages(messages: &[(GroupId, GroupMessage)]) -> usize {
         size_bytes <= MAX_BATCH_BYTES
     });
     fitting.count().max(1).min(messages.len())
+}
+
+#[cfg(test)]
+mod tests {
+    use tailfold_protocol::{Role, machine::Target, version::FormatVersion};
+
+    use super::*;
+
+    /// Records the version of each sent map.
+    struct MapVersions(Vec<u64>);
+
+    impl Network for MapVersions {
+        fn connect(&mut self, _: &Target) -> ConnectionId {
+            unreachable!("the peer has dialed")
+        }
+
+        fn send(&mut self, _: ConnectionId, message: &Message) {
+            if let Message::ClusterMap(map) = message {
+                self.0.push(map.version);
+            }
+        }
+
+        fn flush(&mut self) {}
+
+        fn close(&mut self, _: ConnectionId) {}
+
+        fn get_queued_bytes(&self, _: ConnectionId) -> usize {
+            0
+        }
+
+        fn is_established(&self, _: ConnectionId) -> bool {
+            true
+        }
+
+        fn get_wire_version(&self, _: ConnectionId) -> FormatVersion {
+            FormatVersion::V4
+        }
+    }
+
+    #[test]
+    fn sends_each_new_map_once_and_before_the_next_keepalive() {
+        let create_map =
+            |version| Arc::new(ClusterMap { version, ..ClusterMap::new(1, 3, Default::default()) });
+        let [node, peer] = [0, 1].map(|index| NodeId::new(Role::Log, index));
+        let policy = TimeoutPolicy::from_fixed_timeout(TICK);
+        let mut peers = Peers::new(node, create_map(1).get_lane(GroupId::METADATA), policy);
+        let network = &mut MapVersions(Vec::new());
+        peers.handle_batch(
+            network,
+            (peer, ConnectionId(1)),
+            MonotonicTime(0),
+            Default::default(),
+            true,
+        );
+        for version in [1, 2, 2] {
+            peers.send_batches(network, &create_map(version));
+        }
+        assert_eq!(network.0, [1, 2]);
+    }
 }

@@ -58,6 +58,8 @@ pub struct Leader {
     summary_scanner: SummaryScanner,
     proposed_workload_limit: Option<WorkloadLimit>,
     calls: Calls,
+    /// Since the last poll, which removes all of them in one pass.
+    cancelled_requests: std::collections::BTreeSet<Requester>,
     live_queries: LiveQueries,
     subscriptions: Subscriptions,
     pub configuration: ConfigurationSync,
@@ -90,6 +92,7 @@ impl Leader {
             listings: Listings::default(),
             summary_scanner: SummaryScanner::default(),
             proposed_workload_limit: state.workload_limit.clone(),
+            cancelled_requests: Default::default(),
             calls: Calls::default(),
             live_queries: LiveQueries::default(),
             subscriptions: Subscriptions::new(isolation.clone()),
@@ -189,7 +192,7 @@ impl Leader {
         self.proposals.handle_disconnection(connection);
         self.key_queries.handle_disconnection(connection);
         self.listings.handle_disconnection(connection);
-        self.calls.handle_disconnection(connection);
+        self.calls.cancel_calls(|requester| requester.connection == connection);
         self.reads.cancel_reads(|requester| requester.connection == connection);
     }
 
@@ -210,6 +213,11 @@ impl Leader {
             proposals: &mut AgentCommands { proposals, backlog_digests },
         };
         let dispatch_deadline = self.dispatcher.poll(context, shard);
+        if !self.cancelled_requests.is_empty() {
+            let cancelled = std::mem::take(&mut self.cancelled_requests);
+            self.calls.cancel_calls(|requester| cancelled.contains(&requester));
+            self.reads.cancel_reads(|requester| cancelled.contains(&requester));
+        }
         self.reads.start_barrier(context, last_barrier_id);
         self.reads.expire_waiting(now);
         while let Some(read) = self.calls.take_expired(now) {

@@ -72,7 +72,7 @@ impl Leader {
                 );
             }
             ShardRequest::Unsubscribe { subscription: id } => {
-                self.reads.cancel_reads(|other| other == Requester { id, ..requester });
+                self.cancelled_requests.insert(Requester { id, ..requester });
                 self.subscriptions.remove_subscriptions(&[Requester { id, ..requester }]);
             }
             ShardRequest::ReportWait(wait) => {
@@ -157,6 +157,8 @@ impl Leader {
         store: &GroupStore,
         read: PendingRead,
     ) -> Result<(), Error> {
+        // The read can have waited beyond its token's lifetime.
+        read.session.find_valid_grant(context.cluster_map, state.time)?;
         if let ShardRequest::ReportThrottles(throttles) = &read.request {
             for throttle in throttles {
                 self.dispatcher.throttles.record_throttle(context.now.monotonic, throttle.clone());

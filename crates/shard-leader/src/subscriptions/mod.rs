@@ -17,7 +17,7 @@ use std::{collections::BTreeMap, mem, sync::Arc, time::Duration};
 
 use tailfold_flow_control::{FairQueue, Isolation, Tenant, WorkClass, WorkSize};
 use tailfold_protocol::{
-    AppId, ConnectionId, Error, MonotonicTime, OutputSequence, RequestId,
+    AppId, ConnectionId, Error, MonotonicTime, OutputSequence, RequestId, Timestamp,
     access::Action,
     records::{KeyedOutputBatch, OutputRecord},
     time::select_earliest,
@@ -63,6 +63,8 @@ pub struct Subscriptions {
     /// The shard's tail and the time when the cursors of all waiting subscriptions were last sent.
     last_cursors: (OutputSequence, MonotonicTime),
     authorized_map_version: u64,
+    /// The earliest expiry of a subscription's token.
+    next_expiry: Option<Timestamp>,
 }
 
 impl Subscriptions {
@@ -78,6 +80,7 @@ impl Subscriptions {
             retry_at: MonotonicTime::default(),
             last_cursors: Default::default(),
             authorized_map_version: 0,
+            next_expiry: None,
         }
     }
 
@@ -214,7 +217,7 @@ impl Subscriptions {
         context: &mut Context<'_>,
         state: &ShardState,
     ) -> Option<MonotonicTime> {
-        self.end_unauthorized(context);
+        self.end_unauthorized(context, state);
         self.by_requester.first_key_value()?;
         let (now, tail) = (context.now.monotonic, state.next_output_sequence);
         let are_cursors_due =
@@ -327,20 +330,29 @@ impl Subscriptions {
         Ok(stored.get_size_bytes())
     }
 
-    /// Ends the subscriptions of revoked tokens.
-    fn end_unauthorized(&mut self, context: &mut Context<'_>) {
+    /// Ends the subscriptions of revoked and expired tokens.
+    fn end_unauthorized(&mut self, context: &mut Context<'_>, state: &ShardState) {
         let map = context.cluster_map;
-        if mem::replace(&mut self.authorized_map_version, map.version) == map.version {
+        if mem::replace(&mut self.authorized_map_version, map.version) == map.version
+            && self.next_expiry.is_none_or(|time| state.time < time)
+        {
             return;
         }
+        self.next_expiry = None;
         let mut ended = Vec::new();
         for (requester, Subscription { session, app, feed, .. }) in &self.by_requester {
             let key_prefix = &self.feeds.get_feed(*feed).key_prefix;
-            if let Err(error) =
-                session.authorize_workloads(map, Action::ReadOutputs, *app, key_prefix)
+            match (session.authorize_workloads(map, Action::ReadOutputs, *app, key_prefix))
+                .and_then(|()| session.find_valid_grant(map, state.time))
             {
-                requester.send_error(context, error);
-                ended.push(*requester);
+                Ok(grant) => {
+                    let expires_at = grant.and_then(|grant| grant.expires_at);
+                    self.next_expiry = self.next_expiry.into_iter().chain(expires_at).min();
+                }
+                Err(error) => {
+                    requester.send_error(context, error);
+                    ended.push(*requester);
+                }
             }
         }
         self.remove_subscriptions(&ended);

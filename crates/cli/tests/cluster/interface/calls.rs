@@ -93,3 +93,29 @@ async fn append_prints_the_outputs_of_a_file_in_order_and_again_on_a_retry() {
         fixture.run_command("append echo m1 --data ! --wait --json", "").await.parse_json();
     assert!(result["offset"] == 200 && result["outputs"][0]["rejected"].is_object(), "{result}");
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn waiting_calls_block_no_other_request_and_end_with_their_callers() {
+    use std::time::Duration;
+
+    use tailfold_client::Client;
+    use tailfold_protocol::records::AppendRecord;
+
+    let fixture = Fixture::start().await;
+    fixture.send("POST /v1/apps/echo/pause", "").await.get_text();
+    let client = Client::start(fixture.cluster.get_client_config()).unwrap();
+    let app = client.find_application("echo").await.unwrap();
+    let record = AppendRecord { app, key: "m1", idempotency_key: &[], data: b"a" };
+    let receipt = client.append(&record).await.unwrap();
+    let request_outputs =
+        |wait_s| client.request_outputs(app, "m1", receipt, Duration::from_secs(wait_s));
+    // As many as a shard holds for one application.
+    let mut calls = Vec::from_iter((0..1 << 15).map(|_| request_outputs(300)));
+    client.describe_workload(app, "m1").await.unwrap();
+    // As many as a client holds.
+    calls.extend((0..1 << 15).map(|_| request_outputs(300)));
+    client.fetch_cluster_map().await.unwrap();
+    drop(calls);
+    let is_admitted = async || request_outputs(1).await.is_some();
+    crate::support::wait_until("the shard admits a call", is_admitted).await.unwrap();
+}
