@@ -6,18 +6,20 @@ use tailfold_protocol::{
     effect::InputCause,
     records::{InputRecord, OutputRecord},
 };
-use tailfold_runtime::{DueTimer, QueryError};
+use tailfold_runtime::{DueTimer, QueryError, check_monitor};
 
 use crate::{
     AuditError, Auditor, CauseReport, ExplainedInput, Explanation, Payload, Period, StatePoint,
     history::WorkloadHistory,
     replay::{Replay, Transaction, visit_inputs},
     source::WorkloadSource,
-    state_diff::{Value, list_changes, parse_state},
+    state_diff::{Value, list_changes, measure_change, parse_state},
 };
 
-/// An explanation ends early once its records and query results reach this size.
+/// An explanation ends early once its records, query results and changes reach this size.
 const MAX_EXAMINED_BYTES: usize = 16 << 20;
+/// Typical of a [`Value`]. A reservation holds several copies, as for the states around an input.
+const PARSED_BYTES_PER_JSON_BYTE: usize = 8;
 
 struct Explainer {
     replay: Replay,
@@ -25,11 +27,14 @@ struct Explainer {
     state: Option<Value>,
     inputs: Vec<ExplainedInput>,
     examined_bytes: usize,
+    /// The size of `inputs`.
+    held_bytes: usize,
 }
 
 impl Explainer {
     fn new(replay: Replay) -> Result<Self, AuditError> {
-        let mut explainer = Self { replay, state: None, inputs: Vec::new(), examined_bytes: 0 };
+        let mut explainer =
+            Self { replay, state: None, inputs: Vec::new(), examined_bytes: 0, held_bytes: 0 };
         explainer.state = explainer.query_state()?;
         Ok(explainer)
     }
@@ -38,11 +43,17 @@ impl Explainer {
         match self.replay.workload.run_query(b"") {
             Ok(json) => {
                 self.examined_bytes += json.len();
+                self.reserve_memory(json.len() * PARSED_BYTES_PER_JSON_BYTE)?;
                 Ok(parse_state(&json).ok())
             }
             Err(QueryError::Runtime(error)) => Err(error.into()),
             Err(QueryError::NotExported | QueryError::Failed { .. }) => Ok(None),
         }
+    }
+
+    /// Extends the replay's reservation to the explanation and `additional_bytes`.
+    fn reserve_memory(&self, additional_bytes: usize) -> Result<(), AuditError> {
+        Ok(check_monitor(|monitor| monitor.reserve_memory(self.held_bytes + additional_bytes))?)
     }
 
     fn is_full(&self) -> bool {
@@ -106,6 +117,7 @@ impl Explainer {
         let states = self.state.as_ref().zip(state.as_ref());
         let changes = states.map(|(before, after)| list_changes(before, after));
         self.state = state;
+        let change_bytes: usize = changes.iter().flatten().map(measure_change).sum();
         let (data, cause) = match transaction.timer {
             Some(DueTimer { timer_id, deadline, set_by, .. }) => {
                 // Of a timer from format version 2, only its own input has the setter.
@@ -119,8 +131,11 @@ impl Explainer {
             }
             None => (input.data, CauseReport::from_input(input)),
         };
-        self.examined_bytes +=
-            size_of::<ExplainedInput>() + data.len() + self.replay.count_result_bytes(transaction);
+        let result_bytes = self.replay.count_result_bytes(transaction);
+        let size_bytes = size_of::<ExplainedInput>() + data.len() + result_bytes + change_bytes;
+        self.examined_bytes += size_bytes;
+        self.held_bytes += size_bytes;
+        self.reserve_memory(0)?;
         let (outputs, effects) = self.replay.list_results(transaction);
         let deployment = self.replay.workload.get_program().get_deployment();
         Ok(ExplainedInput {

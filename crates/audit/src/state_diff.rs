@@ -9,6 +9,8 @@ use crate::StateChange;
 
 /// Bounds the recursion over a guest's JSON.
 const MAX_DEPTH: usize = 128;
+/// The allocator's overhead for a short text.
+const ALLOCATION_BYTES: usize = 24;
 
 /// Unlike `serde_json::Value`, it does not round a decimal or a 128-bit integer to a double.
 #[derive(PartialEq, Serialize)]
@@ -59,6 +61,13 @@ pub fn list_changes(before: &Value, after: &Value) -> Vec<StateChange> {
     let mut changes = Vec::new();
     append_changes("", Some(before), Some(after), &mut changes);
     changes
+}
+
+/// Returns the memory of `change` in bytes.
+pub fn measure_change(change: &StateChange) -> usize {
+    let values = change.before.iter().chain(&change.after).map(|value| value.get().len());
+    let allocations = values.chain([change.path.len()]);
+    size_of::<StateChange>() + allocations.map(|length| length + ALLOCATION_BYTES).sum::<usize>()
 }
 
 fn append_changes(

@@ -3,10 +3,10 @@
 //! A rotation has three steps. The files of each step must reach every node before the next step.
 //! Then each node always trusts the authority of every other node's certificate.
 
-use std::path::Path;
+use std::{collections::BTreeSet, path::Path};
 
 use serde::{Deserialize, Serialize};
-use tailfold_protocol::{NodeId, Role};
+use tailfold_protocol::{NodeId, Role, cluster::ClusterMap};
 use tailfold_transport::{
     NodeConfig, TransportError, authority::Authority, credentials::TRUSTED_AUTHORITIES_FILE, files,
 };
@@ -73,24 +73,47 @@ impl Authorities {
         authorities.map(Authority::get_certificate_pem).collect()
     }
 
-    /// A gateway's certificate also names its host, which HTTPS clients verify.
     pub(crate) fn issue_identity(&self, node: &NodeConfig) -> Result<(), TransportError> {
-        let host =
-            node.advertised_address.rsplit_once(':').filter(|_| node.id.role == Role::Gateway);
-        let host = host.map(|(host, _)| host.trim_matches(['[', ']']));
-        self.signing.issue_identity(node.id, host, &node.directory)
+        self.issue_current_identity(node, None)
+    }
+
+    /// A gateway's certificate also names its host, which HTTPS clients verify. One that has moved
+    /// has another host in `map` than in the cluster directory, and gets both.
+    fn issue_current_identity(
+        &self,
+        node: &NodeConfig,
+        map: Option<&ClusterMap>,
+    ) -> Result<(), TransportError> {
+        let registered = map.and_then(|map| parse_host(&map.nodes.get(&node.id)?.address));
+        // A gateway registers its own address, which must not obtain it another node's name.
+        let registered =
+            registered.filter(|host| !host.to_ascii_lowercase().ends_with(".tailfold"));
+        let hosts = parse_host(&node.advertised_address).into_iter().chain(registered);
+        let hosts = BTreeSet::from_iter(hosts.filter(|_| node.id.role == Role::Gateway));
+        self.signing.issue_identity(node.id, hosts, &node.directory)
     }
 }
 
+fn parse_host(address: &str) -> Option<&str> {
+    address.rsplit_once(':').map(|(host, _)| host.trim_matches(['[', ']']))
+}
+
 impl ClusterDirectory {
-    /// Gives `node` a new key and certificate.
-    pub fn renew_certificate(&self, node: NodeId) -> Result<(), ClusterError> {
-        Ok(self.authorities.issue_identity(&self.load_node(node)?)?)
+    /// Gives `node` a new key and certificate. `map` is the running cluster's, if it answers.
+    pub fn renew_certificate(
+        &self,
+        node: NodeId,
+        map: Option<&ClusterMap>,
+    ) -> Result<(), ClusterError> {
+        Ok(self.authorities.issue_current_identity(&self.load_node(node)?, map)?)
     }
 
     /// Performs the next step of a rotation in every node directory. If it is interrupted, the
-    /// next call performs the same step.
-    pub fn rotate_authority(&mut self) -> Result<RotationStep, ClusterError> {
+    /// next call performs the same step. `map` is the running cluster's, if it answers.
+    pub fn rotate_authority(
+        &mut self,
+        map: Option<&ClusterMap>,
+    ) -> Result<RotationStep, ClusterError> {
         let nodes = self.list_nodes()?.into_iter().map(|node| self.load_node(node));
         let nodes = nodes.collect::<Result<Vec<_>, _>>()?;
         let authorities = &mut self.authorities;
@@ -105,7 +128,9 @@ impl ClusterDirectory {
         };
         for node in &nodes {
             match step {
-                RotationStep::ReissuedCertificates => authorities.issue_identity(node)?,
+                RotationStep::ReissuedCertificates => {
+                    authorities.issue_current_identity(node, map)?
+                }
                 _ => authorities.write_trusted_authorities(node)?,
             }
         }

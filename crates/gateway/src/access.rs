@@ -1,19 +1,21 @@
 //! Authenticates bearer tokens. The checks of roles and scopes are those of the log nodes.
 
-use std::{sync::Arc, time::Duration};
+use std::{future::pending, sync::Arc, time::Duration};
 
 use axum::{
     extract::FromRequestParts,
     http::{header::AUTHORIZATION, request::Parts},
 };
 use tailfold_audit::Auditor;
+use tailfold_client::core::DEFAULT_TIMEOUT;
 use tailfold_fair_limit::{FairPermit, Requester};
 use tailfold_protocol::{
     AppId, Digest, Error,
     access::{Action, Grant, Scope, Token},
     cluster::ClusterMap,
 };
-use tokio::time::timeout;
+use tailfold_transport::Clock;
+use tokio::time::{sleep, timeout};
 
 use crate::{
     connection_activity::ConnectionActivity, error::ApiError, extract::WorkloadPath, node::Gateway,
@@ -21,6 +23,8 @@ use crate::{
 
 const STARTUP_TIMEOUT: Duration = Duration::from_secs(5);
 const REFRESH_TIMEOUT: Duration = Duration::from_millis(500);
+/// The clock can be set forward during a wait for a token's expiry.
+const CLOCK_CHECK_INTERVAL: Duration = Duration::from_secs(1);
 
 /// An authenticated request. It is the handlers' only way to reach the gateway.
 pub(crate) struct Caller {
@@ -31,7 +35,24 @@ pub(crate) struct Caller {
     _connection: Option<Arc<ConnectionActivity>>,
 }
 
+/// A caller according to the cached map, for a handler that must answer while the gateway is cut off.
+pub(crate) struct UnconfirmedCaller(pub Caller);
+
 impl FromRequestParts<Arc<Gateway>> for Caller {
+    type Rejection = ApiError;
+
+    async fn from_request_parts(
+        parts: &mut Parts,
+        gateway: &Arc<Gateway>,
+    ) -> Result<Self, ApiError> {
+        let UnconfirmedCaller(caller) =
+            UnconfirmedCaller::from_request_parts(parts, gateway).await?;
+        caller.confirm_token().await?;
+        Ok(caller)
+    }
+}
+
+impl FromRequestParts<Arc<Gateway>> for UnconfirmedCaller {
     type Rejection = ApiError;
 
     async fn from_request_parts(
@@ -41,26 +62,27 @@ impl FromRequestParts<Arc<Gateway>> for Caller {
         let token_hash = parse_token(parts).ok_or(Error::Unauthenticated)?.compute_hash();
         let mut map = gateway.client.get_cluster_map();
         if !map.tokens.contains_key(&token_hash) {
-            map = Box::pin(refresh_map(gateway)).await?;
+            map = Box::pin(refresh_map(gateway)).await.map_err(|error| {
+                Error::Unavailable(format!("the gateway cannot look up an unknown token: {error}"))
+            })?;
         }
-        let grant = map.find_grant(&token_hash)?.clone();
-        // The metadata group removes an expired token, but it can be unavailable.
-        if grant.has_expired(tailfold_transport::Clock::read_system_time()) {
-            return Err(Error::Unauthenticated.into());
-        }
+        let grant = find_valid_grant(&map, &token_hash)?.clone();
         let permit = gateway
             .limits
             .requests
             .create_permit(Requester::from_grant(&grant, &map))
             .try_acquire(1)?;
         let connection = parts.extensions.get().and_then(ConnectionActivity::begin_request);
-        Ok(Self {
+        if let Some(connection) = &connection {
+            connection.replace_token_hash(Some(token_hash));
+        }
+        Ok(Self(Caller {
             gateway: gateway.clone(),
             grant,
             token_hash,
             _request_permit: permit,
             _connection: connection,
-        })
+        }))
     }
 }
 
@@ -69,17 +91,41 @@ fn parse_token(parts: &Parts) -> Option<Token> {
     scheme.eq_ignore_ascii_case("Bearer").then(|| Token(token.trim().to_owned()))
 }
 
-/// Returns a map with every token created so far, or the cached map if the metadata group is down.
+fn find_valid_grant<'a>(map: &'a ClusterMap, token_hash: &Digest) -> Result<&'a Grant, Error> {
+    let grant = map.find_grant(token_hash)?;
+    // The metadata group removes an expired token, but it can be unavailable.
+    match grant.has_expired(Clock::read_system_time()) {
+        true => Err(Error::Unauthenticated),
+        false => Ok(grant),
+    }
+}
+
+/// Returns a map with every token created so far. Fails if the metadata group does not answer.
 pub(crate) async fn refresh_map(gateway: &Gateway) -> Result<Arc<ClusterMap>, Error> {
     let client = gateway.client.with_timeout(REFRESH_TIMEOUT);
     timeout(STARTUP_TIMEOUT, client.wait_for_cluster_map(0)).await.map_err(|_| {
         Error::Unavailable("the gateway cannot check tokens until it reaches a log node".into())
     })?;
-    gateway.map_refresh.run_shared(async { drop(client.fetch_cluster_map().await) }).await;
-    Ok(client.get_cluster_map())
+    gateway.map_refresh.run_shared(client.fetch_cluster_map()).await
 }
 
 impl Caller {
+    /// Holds the request while the gateway is cut off. It would otherwise run when the gateway
+    /// reconnects, although its token was revoked before it arrived.
+    pub(crate) async fn confirm_token(&self) -> Result<(), Error> {
+        let gateway = &self.gateway;
+        if gateway.presence.has_recent_contact() {
+            return Ok(());
+        }
+        let current_map = gateway.presence.wait_for_current_map(|| refresh_map(gateway));
+        Box::pin(timeout(DEFAULT_TIMEOUT, current_map)).await.map_err(|_| {
+            Error::Unavailable(format!(
+                "neither a shard nor the metadata group answered within {DEFAULT_TIMEOUT:?}"
+            ))
+        })??;
+        find_valid_grant(&gateway.client.get_cluster_map(), &self.token_hash).map(drop)
+    }
+
     pub(crate) fn authorize_cluster(&self, action: Action) -> Result<(), Error> {
         self.grant.authorize_action(action, Scope::Cluster)
     }
@@ -112,7 +158,7 @@ impl Caller {
         Some(self.grant.name.clone())
     }
 
-    /// Waits until a stream must end: the token is revoked or the gateway stops.
+    /// Waits until a stream must end: the token is revoked or expires, or the gateway stops.
     pub(crate) async fn wait_for_interruption(self) -> ApiError {
         let wait_for_revocation = async {
             let mut map = self.gateway.client.get_cluster_map();
@@ -120,8 +166,16 @@ impl Caller {
                 map = self.gateway.client.wait_for_cluster_map(map.version).await;
             }
         };
+        let wait_for_expiry = async {
+            while !self.grant.has_expired(Clock::read_system_time()) {
+                let Some(expires_at) = self.grant.expires_at else { return pending().await };
+                let lifetime = expires_at.duration_since(Clock::read_system_time());
+                sleep(lifetime.min(CLOCK_CHECK_INTERVAL)).await;
+            }
+        };
         tokio::select! {
             () = wait_for_revocation => Error::Unauthenticated.into(),
+            () = wait_for_expiry => Error::Unauthenticated.into(),
             () = self.gateway.shutdown.clone().wait_until_set() => {
                 Error::Unavailable("the gateway is stopping; reconnect to resume".into()).into()
             }

@@ -26,6 +26,7 @@ impl KafkaService {
             cluster_id: map.origin_cluster_id.as_deref().unwrap_or(cluster_id).to_owned(),
             client: gateway.client.clone(),
             limits: gateway.limits.kafka.clone(),
+            presence: gateway.presence.clone(),
             refresh_map: Box::new(move || {
                 let gateway = gateway.clone();
                 async move { refresh_map(&gateway).await }.boxed()

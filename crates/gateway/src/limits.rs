@@ -14,6 +14,7 @@ use tailfold_protocol::{
 
 /// A request is copied up to three times on its way to the shards.
 const REQUEST_PERCENT: usize = 10;
+const RESPONSE_PERCENT: usize = 10;
 const SUBSCRIPTION_PERCENT: usize = 10;
 const REPLAY_PERCENT: usize = 40;
 const KAFKA_PERCENT: usize = 20;
@@ -32,6 +33,8 @@ pub(crate) struct Limits {
     pub requests: Arc<FairLimit>,
     /// The bytes of HTTP bodies and Kafka requests.
     pub request_memory: Arc<FairLimit>,
+    /// The bytes of unsent responses to HTTP reads.
+    pub response_memory: Arc<FairLimit>,
     pub subscription_memory: MemoryBudget,
     pub kafka: KafkaLimits,
     pub replay_memory: MemoryBudget,
@@ -72,6 +75,11 @@ impl Limits {
                 &throttles,
             ),
             request_memory,
+            response_memory: create_limit(
+                "the bytes of the gateway's unread responses",
+                ThrottledResource::Requests,
+                get_share_bytes(RESPONSE_PERCENT),
+            ),
             subscription_memory: MemoryBudget::new(
                 get_share_bytes(SUBSCRIPTION_PERCENT).min(MAX_SUBSCRIPTION_BYTES),
             ),

@@ -10,6 +10,8 @@
 //!   Its stream ends with the connection, so a proxy would take a regular close for that end.
 
 use std::{
+    convert::Infallible,
+    os::fd::{AsRawFd, RawFd},
     sync::{Arc, Weak},
     time::Duration,
 };
@@ -25,6 +27,7 @@ use hyper_util::{
     service::TowerToHyperService,
 };
 use rustix::net::sockopt;
+use tailfold_transport::measure_peer_silence;
 use tokio::{
     io::{AsyncBufReadExt, AsyncRead, AsyncWrite, AsyncWriteExt, BufReader},
     net::{TcpListener, TcpStream},
@@ -39,6 +42,7 @@ use crate::{
     connection_activity::ConnectionActivity,
     kafka::{KafkaService, is_kafka_connection},
     node::Gateway,
+    response_charge::charge_response,
     routes::DirectRoute,
 };
 
@@ -52,6 +56,9 @@ const SHUTDOWN_TIMEOUT: Duration = Duration::from_secs(5);
 const KEEPALIVE_IDLE_TIME: Duration = Duration::from_secs(30);
 const KEEPALIVE_INTERVAL: Duration = Duration::from_secs(5);
 const KEEPALIVE_PROBE_COUNT: u32 = 6;
+/// With one `SILENCE_CHECK_INTERVAL`, it equals the time after which keepalive probes give up.
+pub(crate) const SILENCE_TIMEOUT: Duration = Duration::from_secs(55);
+const SILENCE_CHECK_INTERVAL: Duration = Duration::from_secs(5);
 const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(100);
 
 /// Becomes set once, when the server starts to stop.
@@ -79,11 +86,19 @@ pub(crate) struct Services {
     pub kafka: Option<Arc<KafkaService>>,
     /// They get the connections in turn. Without any, the listener's own runtime does.
     pub workers: Arc<[Handle]>,
+    /// A connection is closed once its client's machine has been silent for this long.
+    pub silence_timeout: Duration,
 }
 
 impl From<Router> for Services {
     fn from(router: Router) -> Self {
-        Self { router, gateway: None, kafka: None, workers: Arc::default() }
+        Self {
+            router,
+            gateway: None,
+            kafka: None,
+            workers: Arc::default(),
+            silence_timeout: SILENCE_TIMEOUT,
+        }
     }
 }
 
@@ -138,6 +153,28 @@ async fn serve_socket(
     let Ok(socket) = TcpStream::from_std(socket) else { return };
     // This fails only if the peer has already closed the socket.
     let _ = configure_socket(&socket);
+    let silence = wait_for_silence(socket.as_raw_fd(), handler.0.silence_timeout);
+    tokio::select! {
+        biased;
+        () = serve_with_acceptor(socket, acceptor, handler, shutdown) => {}
+        () = silence => tracing::debug!("the client's machine does not answer"),
+    }
+}
+
+/// The kernel sends no keepalive probe while data is unacknowledged, and repeats that data for about
+/// 15 minutes. `TCP_USER_TIMEOUT` would also close the connection of a client that only reads slowly.
+async fn wait_for_silence(descriptor: RawFd, timeout: Duration) {
+    while measure_peer_silence(descriptor).is_none_or(|silence| silence < timeout) {
+        tokio::time::sleep(SILENCE_CHECK_INTERVAL).await;
+    }
+}
+
+async fn serve_with_acceptor(
+    socket: TcpStream,
+    acceptor: Option<TlsAcceptor>,
+    handler: (Services, Weak<ConnectionActivity>),
+    shutdown: ShutdownSignal,
+) {
     let Some(acceptor) = acceptor else {
         return serve_stream(socket, |socket| socket, handler, shutdown).await;
     };
@@ -199,11 +236,16 @@ async fn serve_connection<S: AsyncRead + AsyncWrite + Unpin>(
     let service = service_fn(move |request: hyper::Request<hyper::body::Incoming>| {
         let mut request = request.map(Body::new);
         request.extensions_mut().insert(activity.clone());
+        let (activity, method) = (activity.clone(), request.method().clone());
         async move {
-            match gateway.zip(DirectRoute::find(request.method(), request.uri().path())) {
-                Some((gateway, route)) => Ok(route.handle_request(gateway, request).await),
-                None => Box::pin(router.call(request)).await,
-            }
+            let response = match gateway.zip(DirectRoute::find(&method, request.uri().path())) {
+                Some((gateway, route)) => route.handle_request(gateway, request).await,
+                None => Box::pin(router.call(request)).await?,
+            };
+            Ok::<_, Infallible>(match gateway {
+                Some(gateway) => charge_response(gateway, &activity, &method, response).await,
+                None => response,
+            })
         }
     });
     let mut connection = http1::Builder::new()
@@ -265,6 +307,33 @@ mod tests {
             let first_byte = timeout(HEADER_TIMEOUT / 2, socket.read_u8()).await.unwrap();
             assert_eq!(first_byte.is_ok(), expects_response);
         }
+    }
+
+    #[tokio::test]
+    async fn closes_the_stream_of_a_silent_machine_but_not_of_a_slow_reader() {
+        let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let router = Router::new().fallback(async || {
+            let chunks = futures_util::stream::repeat(Ok::<_, Infallible>(vec![0; 1 << 16]));
+            Body::from_stream(chunks)
+        });
+        let services = Services { silence_timeout: Duration::from_secs(1), ..router.into() };
+        let (_sender, shutdown) = ShutdownSignal::create_pair();
+        let mut streams = Vec::new();
+        for is_silent in [false, true] {
+            let mut client = TcpStream::connect(listener.local_addr().unwrap()).await.unwrap();
+            let socket = listener.accept().await.unwrap().0;
+            client.write_all(b"GET / HTTP/1.1\r\n\r\n").await.unwrap();
+            if is_silent {
+                // The classic BPF instruction `ret #0` drops every packet.
+                let filter = [socket2::SockFilter::new(0x06, 0, 0, 0)];
+                socket2::SockRef::from(&client).attach_filter(&filter).unwrap();
+            }
+            let handler = (services.clone(), Weak::new());
+            let serving = serve_socket(socket.into_std().unwrap(), None, handler, shutdown.clone());
+            streams.push((client, tokio::spawn(serving)));
+        }
+        timeout(HEADER_TIMEOUT / 2, &mut streams[1].1).await.unwrap().unwrap();
+        assert!(!streams[0].1.is_finished());
     }
 
     #[tokio::test]

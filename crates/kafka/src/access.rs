@@ -10,8 +10,13 @@ use tailfold_protocol::{
     cluster::ClusterMap,
 };
 use tailfold_transport::Clock;
+use tokio::time::timeout;
 
-use crate::{OUTPUT_TOPIC_SUFFIX, broker::Broker, error::Refusal};
+use crate::{
+    OUTPUT_TOPIC_SUFFIX,
+    broker::{Broker, SHARD_TIMEOUT},
+    error::{ConnectionError, Refusal},
+};
 
 /// An authenticated connection.
 pub(crate) struct Caller {
@@ -41,6 +46,17 @@ impl Caller {
             true => Err(Error::Unauthenticated),
             false => Ok(()),
         }
+    }
+
+    /// Precedes a change. A gateway that is cut off would otherwise hold the change of a revoked
+    /// token, and make it when it reconnects.
+    pub async fn confirm_token(&self) -> Result<(), ConnectionError> {
+        let Broker { presence, refresh_map, .. } = &*self.broker;
+        if !presence.has_recent_contact() {
+            timeout(SHARD_TIMEOUT, presence.wait_for_current_map(refresh_map)).await??;
+            self.check_token()?;
+        }
+        Ok(())
     }
 
     /// Reads the cluster map, because an administrator can change this right of an existing token.

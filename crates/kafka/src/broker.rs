@@ -20,9 +20,9 @@ use tailfold_protocol::{
 use crate::{limits::KafkaLimits, presence::Presence, produce::FailedBatches};
 
 /// Below the clients' default request timeout of 30 s, so that they receive the cause.
-const SHARD_TIMEOUT: Duration = Duration::from_secs(20);
+pub(crate) const SHARD_TIMEOUT: Duration = Duration::from_secs(20);
 
-/// Returns a map with every token and application that was created before the call.
+/// Returns a map with every token and application that was created before the call, or fails.
 pub type MapSource =
     Box<dyn Fn() -> BoxFuture<'static, Result<Arc<ClusterMap>, Error>> + Send + Sync>;
 
@@ -33,6 +33,7 @@ pub struct BrokerConfig {
     pub client: Client,
     pub limits: KafkaLimits,
     pub refresh_map: MapSource,
+    pub presence: Arc<Presence>,
     /// The only source of randomness, so that a seed reproduces a simulation.
     pub random: StdRng,
 }
@@ -45,16 +46,17 @@ pub(crate) struct Broker {
     pub limits: KafkaLimits,
     pub refresh_map: MapSource,
     pub failed_batches: FailedBatches,
-    pub presence: Presence,
+    pub presence: Arc<Presence>,
     random: Mutex<StdRng>,
 }
 
 impl Broker {
     pub fn new(config: BrokerConfig) -> Self {
-        let BrokerConfig { node, cluster_id, client, limits, refresh_map, random } = config;
+        let BrokerConfig { node, cluster_id, client, limits, refresh_map, presence, random } =
+            config;
         let client = client.with_timeout(SHARD_TIMEOUT);
         let random = random.into();
-        let (failed_batches, presence) = Default::default();
+        let failed_batches = FailedBatches::default();
         Self { node, cluster_id, client, limits, refresh_map, failed_batches, presence, random }
     }
 

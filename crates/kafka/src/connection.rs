@@ -171,6 +171,7 @@ impl Session<'_> {
         if held_bytes + request.body.len() > UNCHARGED_BYTES {
             charge.grow_to(request.body.len(), Some(MEMORY_TIMEOUT)).await?;
         }
+        self.caller.confirm_token().await?;
         let pending = self.appender.start_request(&self.caller, &request, charge).await?;
         let size_bytes = pending.size_bytes;
         charge.shrink_to(size_bytes);
@@ -198,6 +199,10 @@ impl Session<'_> {
     async fn answer_request(&mut self, request: &Request) -> Result<Bytes, ConnectionError> {
         let (caller, envelope) = (&self.caller, request.envelope);
         let groups = GroupApi { caller, coordinators: self.coordinators, stamp: &self.stamp };
+        if let ApiKey::OffsetCommit | ApiKey::OffsetDelete | ApiKey::DeleteGroups = envelope.api_key
+        {
+            caller.confirm_token().await?;
+        }
         macro_rules! respond {
             ($handler:expr $(, $argument:expr)*) => {
                 envelope.encode_response(&$handler($($argument,)* request.decode_body()?).await)

@@ -26,6 +26,7 @@ pub use broker::{BrokerConfig, MapSource};
 pub use connection::KafkaServer;
 pub use error::Refusal;
 pub use limits::KafkaLimits;
+pub use presence::Presence;
 
 /// Appended to an application's name, it names the topic of its outputs.
 pub const OUTPUT_TOPIC_SUFFIX: &str = ".outputs";

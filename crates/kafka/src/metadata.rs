@@ -43,10 +43,7 @@ pub(crate) async fn describe_cluster(
         let mut refusals = names.iter().filter_map(|name| caller.count_partitions(name).err());
         refusals.any(|refusal| refusal.code == ResponseError::UnknownTopicOrPartition)
     };
-    if has_unknown_topic() {
-        // On a failure the topic stays unknown, which clients retry.
-        let _ = (caller.broker.refresh_map)().await;
-    }
+    let is_map_stale = has_unknown_topic() && (caller.broker.refresh_map)().await.is_err();
     let (broker, map) = (&caller.broker, caller.get_map());
     let substitute = broker.select_substitute();
     let leader = BrokerId(substitute.unwrap_or(broker.node).index as i32);
@@ -59,11 +56,13 @@ pub(crate) async fn describe_cluster(
     let brokers = (map.list_nodes(Role::Gateway))
         .filter(|(node, _)| is_listed(*node))
         .filter_map(|(node, _)| describe_gateway(caller, node));
+    let topics =
+        names.iter().map(|name| describe_topic(caller, name.clone(), leader, is_map_stale));
     MetadataResponse::default()
         .with_brokers(brokers.collect())
         .with_cluster_id(Some(caller.broker.cluster_id.clone().into()))
         .with_controller_id(leader)
-        .with_topics(names.into_iter().map(|name| describe_topic(caller, name, leader)).collect())
+        .with_topics(topics.collect())
 }
 
 fn list_topics(caller: &Caller) -> BTreeSet<TopicName> {
@@ -74,7 +73,12 @@ fn list_topics(caller: &Caller) -> BTreeSet<TopicName> {
         .collect()
 }
 
-fn describe_topic(caller: &Caller, name: TopicName, leader: BrokerId) -> MetadataResponseTopic {
+fn describe_topic(
+    caller: &Caller,
+    name: TopicName,
+    leader: BrokerId,
+    is_map_stale: bool,
+) -> MetadataResponseTopic {
     let describe_partition = |index| {
         MetadataResponsePartition::default()
             .with_partition_index(index as i32)
@@ -85,10 +89,8 @@ fn describe_topic(caller: &Caller, name: TopicName, leader: BrokerId) -> Metadat
     let topic = MetadataResponseTopic::default();
     match caller.count_partitions(&name) {
         Ok(count) => topic.with_partitions((0..count).map(describe_partition).collect()),
-        // The map of an isolated gateway lacks the applications that were deployed since.
-        Err(Refusal { code: ResponseError::UnknownTopicOrPartition, .. })
-            if caller.broker.presence.get_view().is_isolated() =>
-        {
+        // A stale map lacks the applications that were deployed since.
+        Err(Refusal { code: ResponseError::UnknownTopicOrPartition, .. }) if is_map_stale => {
             topic.with_error_code(ResponseError::LeaderNotAvailable.code())
         }
         Err(refusal) => topic.with_error_code(refusal.report_code()),

@@ -1,23 +1,27 @@
-//! Which gateways can serve Kafka clients.
+//! Which gateways can serve clients, and whether this one still receives the cluster map.
 //!
 //! No node connects to a gateway. In each round, a gateway therefore sends a heartbeat to every
 //! shard's leader, and receives the heartbeats of the other gateways. Thresholds count rounds, so a
-//! gateway that was frozen concludes nothing from the elapsed time. Presence affects only
-//! availability: any gateway can safely serve any request.
+//! gateway that was frozen concludes nothing about them from the elapsed time. Presence affects only
+//! availability: any gateway with a current map can safely serve any request.
 
-use std::collections::BTreeMap;
+use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use futures_util::future::join_all;
 use kafka_protocol::ResponseError;
 use parking_lot::{RwLock, RwLockReadGuard};
 use tailfold_client::Client;
 use tailfold_protocol::{
-    NodeId, Role,
+    Error, GroupId, NodeId, Role,
+    cluster::ClusterMap,
     kafka::{GatewayHeartbeat, HEARTBEAT_INTERVAL, KafkaResponse},
     shard::{ShardRequest, ShardResponse},
     version::FormatVersion,
 };
-use tokio::{sync::Notify, time::sleep};
+use tokio::{
+    sync::Notify,
+    time::{Instant, sleep},
+};
 
 use crate::error::{ConnectionError, Refusal};
 
@@ -26,6 +30,10 @@ use crate::error::{ConnectionError, Refusal};
 const FAILED_ROUND_COUNT: u32 = 3;
 /// For this many rounds after a peer could be absent, a client's broker list can still lack it.
 const UNLISTED_ROUND_COUNT: u32 = 5;
+/// A gateway trusts its map for this long after the start of a round that a shard's leader answered.
+/// It exceeds two rounds, because an unavailable shard delays the end of each.
+const CONTACT_LIFETIME: Duration = HEARTBEAT_INTERVAL.saturating_mul(3);
+const REFRESH_RETRY_DELAY: Duration = Duration::from_millis(50);
 
 type Heartbeats = Vec<(NodeId, GatewayHeartbeat)>;
 
@@ -40,8 +48,12 @@ struct Peer {
 #[derive(Default)]
 pub(crate) struct View {
     peers: BTreeMap<NodeId, Peer>,
-    unreachable_shard_count: u32,
+    unreachable_shards: Vec<GroupId>,
+    /// The start of the last round that a shard's leader answered.
+    contacted_at: Option<Instant>,
     failed_round_count: u32,
+    /// Whether a peer reached more shards in the last round.
+    is_behind_peer: bool,
     /// How often an absent peer has become present.
     return_count: u64,
 }
@@ -72,17 +84,18 @@ impl View {
     }
 
     fn create_heartbeat(&self) -> GatewayHeartbeat {
-        let unreachable_shard_count = self.unreachable_shard_count;
+        let unreachable_shard_count = self.unreachable_shards.len() as u32;
         GatewayHeartbeat { unreachable_shard_count, is_isolated: self.is_isolated() }
     }
 
     /// `responses` has one item for each shard, which is `None` if the shard did not answer.
     fn record_round(&mut self, peers: &[NodeId], responses: &[Option<Heartbeats>]) {
-        let unreachable_count = responses.iter().filter(|response| response.is_none()).count();
+        let unanswered = (0..).zip(responses).filter(|(_, response)| response.is_none());
+        self.unreachable_shards = unanswered.map(|(shard, _)| GroupId(shard)).collect();
+        let unreachable_count = self.unreachable_shards.len();
         let has_response = unreachable_count < responses.len();
-        self.unreachable_shard_count = unreachable_count as u32;
         self.peers.retain(|node, _| peers.contains(node));
-        let mut has_failed = !has_response;
+        self.is_behind_peer = false;
         for node in peers {
             let peer = self.peers.entry(*node).or_default();
             let peer_unreachable_count = (responses.iter().flatten().flatten())
@@ -90,7 +103,7 @@ impl View {
                 .map(|(_, heartbeat)| heartbeat.unreachable_shard_count)
                 .max();
             if let Some(count) = peer_unreachable_count {
-                has_failed |= count < self.unreachable_shard_count;
+                self.is_behind_peer |= count < unreachable_count as u32;
                 self.return_count += u64::from(peer.missed_round_count >= FAILED_ROUND_COUNT);
                 peer.missed_round_count = 0;
             } else if has_response {
@@ -104,6 +117,7 @@ impl View {
                     peer.remaining_unlisted_round_count.saturating_sub(1)
                 };
         }
+        let has_failed = self.is_behind_peer || !(has_response || peers.is_empty());
         self.failed_round_count =
             if has_failed { self.failed_round_count.saturating_add(1) } else { 0 };
     }
@@ -112,13 +126,13 @@ impl View {
 /// Publishes the [`View`] after every round. Tokio's `watch` would wake its receivers in a random
 /// order, which a simulation cannot reproduce.
 #[derive(Default)]
-pub(crate) struct Presence {
+pub struct Presence {
     view: RwLock<View>,
     round_ended: Notify,
 }
 
 impl Presence {
-    pub fn get_view(&self) -> RwLockReadGuard<'_, View> {
+    pub(crate) fn get_view(&self) -> RwLockReadGuard<'_, View> {
         self.view.read()
     }
 
@@ -137,15 +151,55 @@ impl Presence {
         }
     }
 
+    /// Returns whether this gateway is isolated although it reaches a shard, because another one
+    /// reaches more.
+    pub fn is_behind_peer(&self) -> bool {
+        let view = self.get_view();
+        view.is_isolated() && view.is_behind_peer
+    }
+
+    /// Resolves once this gateway is isolated and does not reach one of `shards`.
+    pub async fn wait_for_isolation(&self, shards: &[GroupId]) {
+        self.wait_until(|view| {
+            view.is_isolated() && view.unreachable_shards.iter().any(|id| shards.contains(id))
+        })
+        .await;
+    }
+
+    /// Returns whether a shard's leader has answered within `CONTACT_LIFETIME`. Otherwise the
+    /// gateway's map can lack a revocation.
+    pub fn has_recent_contact(&self) -> bool {
+        self.get_view().contacted_at.is_some_and(|time| time.elapsed() < CONTACT_LIFETIME)
+    }
+
+    /// Waits, without a timeout, until `refresh_map` succeeds or a shard's leader answers. Fails if
+    /// the log nodes refuse this gateway.
+    pub async fn wait_for_current_map<F: Future<Output = Result<Arc<ClusterMap>, Error>>>(
+        &self,
+        refresh_map: impl Fn() -> F,
+    ) -> Result<(), Error> {
+        loop {
+            // The map has its own connection, which gets the time of one refresh to deliver it.
+            let had_contact = self.has_recent_contact();
+            match refresh_map().await {
+                Err(error @ Error::PermissionDenied(_)) => return Err(error),
+                Err(_) if !had_contact => sleep(REFRESH_RETRY_DELAY).await,
+                _ => return Ok(()),
+            }
+        }
+    }
+
     /// Never returns.
-    pub async fn send_heartbeats(&self, node: NodeId, client: &Client) {
+    pub(crate) async fn send_heartbeats(&self, node: NodeId, client: &Client) {
         let client = client.with_timeout(HEARTBEAT_INTERVAL);
         loop {
             let (map, round_end) = (client.get_cluster_map(), sleep(HEARTBEAT_INTERVAL));
             let gateways = map.list_nodes(Role::Gateway).map(|(gateway, _)| gateway);
             let peers = Vec::from_iter(gateways.filter(|gateway| *gateway != node));
-            if peers.is_empty() || map.active_version < FormatVersion::V3 {
-                self.update_view(|view| *view = View::default());
+            let contacted_at = Some(Instant::now());
+            // Version 2 has no heartbeats, so its gateways always trust their maps.
+            if map.active_version < FormatVersion::V3 {
+                self.update_view(|view| *view = View { contacted_at, ..View::default() });
                 round_end.await;
                 continue;
             }
@@ -163,7 +217,12 @@ impl Presence {
                 });
             }
             let was_isolated = self.get_view().is_isolated();
-            self.update_view(|view| view.record_round(&peers, &responses));
+            self.update_view(|view| {
+                view.record_round(&peers, &responses);
+                if responses.iter().any(Option::is_some) {
+                    view.contacted_at = contacted_at;
+                }
+            });
             let GatewayHeartbeat { unreachable_shard_count, is_isolated } =
                 self.get_view().create_heartbeat();
             if is_isolated && !was_isolated {
@@ -177,12 +236,12 @@ impl Presence {
 
     /// Resolves once a peer returns after this call. A client that lacks the peer's address could
     /// not move there when this gateway stops, and it requests metadata after a disconnection.
-    pub fn wait_for_return(&self) -> impl Future<Output = ()> {
+    pub(crate) fn wait_for_return(&self) -> impl Future<Output = ()> {
         let count = self.get_view().return_count;
         self.wait_until(move |view| view.return_count > count)
     }
 
-    pub fn refuse_if_isolated(&self, code: ResponseError) -> Result<(), Refusal> {
+    pub(crate) fn refuse_if_isolated(&self, code: ResponseError) -> Result<(), Refusal> {
         match self.get_view().is_isolated() {
             true => Err(Refusal::new(code, ConnectionError::Isolated)),
             false => Ok(()),
@@ -190,7 +249,7 @@ impl Presence {
     }
 
     /// Fails if this gateway is isolated before `work` completes.
-    pub async fn complete_unless_isolated<T>(
+    pub(crate) async fn complete_unless_isolated<T>(
         &self,
         work: impl Future<Output = Result<T, ConnectionError>>,
     ) -> Result<T, ConnectionError> {
@@ -204,7 +263,7 @@ impl Presence {
     /// Like [`Self::complete_unless_isolated`], but an isolated gateway does not start `work`. It
     /// fails only after the current round, so that an outage of all shards costs a client at most
     /// one retry per round.
-    pub async fn start_unless_isolated<T>(
+    pub(crate) async fn start_unless_isolated<T>(
         &self,
         work: impl Future<Output = Result<T, ConnectionError>>,
     ) -> Result<T, ConnectionError> {

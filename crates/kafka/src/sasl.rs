@@ -76,10 +76,7 @@ async fn check_credentials(
     let password = message.splitn(3, |byte| *byte == 0).nth(2).unwrap_or_default();
     let token_hash = Token(String::from_utf8_lossy(password).trim().to_owned()).compute_hash();
     if !broker.client.get_cluster_map().tokens.contains_key(&token_hash) {
-        let map = (broker.refresh_map)().await?;
-        if !map.tokens.contains_key(&token_hash) && broker.presence.get_view().is_isolated() {
-            return Err(Error::Unavailable("an isolated gateway cannot check a new token".into()));
-        }
+        (broker.refresh_map)().await?;
     }
     let caller = Caller::new(broker.clone(), token_hash);
     Ok(caller.map_err(|error| Refusal::new(ResponseError::SaslAuthenticationFailed, error)))

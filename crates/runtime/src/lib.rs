@@ -33,7 +33,7 @@ mod timers;
 mod undo;
 mod workload;
 
-pub use monitor::{CallMonitor, run_monitored};
+pub use monitor::{CallMonitor, check_monitor, run_monitored};
 pub use tailfold_module::ValidationError;
 use tailfold_module::WASM_PAGE_BYTES;
 

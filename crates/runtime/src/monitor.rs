@@ -9,7 +9,7 @@ pub trait CallMonitor {
     /// Ends a running call of an interruptible runtime, after [`crate::Runtime::interrupt_calls`].
     fn is_cancelled(&self) -> bool;
 
-    /// Runs before a memory is created with or grows to `size_bytes`. It may block, and returns
+    /// Runs before a memory or a call's outputs reach `size_bytes`. It may block, and returns
     /// false to end the call.
     fn reserve_memory(&self, size_bytes: usize) -> bool;
 }

@@ -173,6 +173,7 @@ impl ClusterReport {
         let mut problems = diagnose_cluster(&status, time);
         problems.extend(diagnose_agents(&status, &agents));
         problems.extend(gateways.iter().filter_map(diagnose_gateway));
+        problems.extend(crate::gateways::diagnose_unready_gateways(&status, &mut gateways));
         let applications = describe_applications(&status);
         let paused_workloads =
             paused_workloads.iter().map(|info| WorkloadReport::from_info(map, info)).collect();

@@ -99,6 +99,7 @@ mod tests {
 
     fn list_slow_indexes(times_ms: &[u64]) -> Vec<u32> {
         let describe_gateway = |(index, time_ms): (u32, &u64)| GatewayReport {
+            is_ready: None,
             id: NodeId::new(Role::Gateway, index),
             state: NodeState::Up,
             zone: String::new(),

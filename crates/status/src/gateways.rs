@@ -4,7 +4,7 @@ use std::{io, time::Duration};
 
 use futures_util::future::join_all;
 use serde::Serialize;
-use tailfold_client::Client;
+use tailfold_client::{Client, ClusterStatus};
 use tailfold_protocol::{NodeId, Role, cluster::NodeInfo};
 use tokio::{
     io::{AsyncReadExt, AsyncWriteExt},
@@ -13,7 +13,7 @@ use tokio::{
 };
 use utoipa::ToSchema;
 
-use super::NodeState;
+use super::{NodeState, Problem};
 
 const PROBE_TIMEOUT: Duration = Duration::from_secs(2);
 /// A slower response is measured again, and can make the gateway degraded.
@@ -34,9 +34,12 @@ pub struct GatewayReport {
     pub error: Option<String>,
     #[serde(skip)]
     pub response_time: Option<Duration>,
+    /// The answer of `/readyz`, if one arrived.
+    #[serde(skip)]
+    pub is_ready: Option<bool>,
 }
 
-pub(super) async fn probe_gateways(client: &Client) -> Vec<GatewayReport> {
+pub async fn probe_gateways(client: &Client) -> Vec<GatewayReport> {
     let map = client.get_cluster_map();
     let probes: Vec<_> =
         map.list_nodes(Role::Gateway).map(|(id, info)| probe_gateway(client, id, info)).collect();
@@ -45,8 +48,10 @@ pub(super) async fn probe_gateways(client: &Client) -> Vec<GatewayReport> {
 
 async fn probe_gateway(client: &Client, id: NodeId, info: &NodeInfo) -> GatewayReport {
     let address = client.get_address_override(id).unwrap_or(&info.address);
-    let result = measure_response_time(address).await;
-    let (response_time, error) = (result.as_ref().ok().copied(), result.err());
+    let (response_time, is_ready, error) = match measure_response_time(address).await {
+        Ok((time, scheme)) => (Some(time), fetch_readiness(scheme, address).await.ok(), None),
+        Err(error) => (None, None, Some(error)),
+    };
     let state = match (info.is_draining, &error) {
         (true, _) => NodeState::Draining,
         (false, Some(_)) => NodeState::Unreachable,
@@ -60,34 +65,66 @@ async fn probe_gateway(client: &Client, id: NodeId, info: &NodeInfo) -> GatewayR
         address: address.into(),
         error,
         response_time,
+        is_ready,
     }
 }
 
-async fn measure_response_time(address: &str) -> io::Result<Duration> {
+/// Sends no token, so it accepts any certificate. One from the operator has an unknown authority.
+async fn fetch_readiness(scheme: &str, address: &str) -> reqwest::Result<bool> {
+    let builder = reqwest::Client::builder().no_proxy().tls_danger_accept_invalid_certs(true);
+    let request = builder.build()?.get(format!("{scheme}://{address}/readyz"));
+    let response = request.timeout(PROBE_TIMEOUT).send().await?;
+    Ok(response.status() != reqwest::StatusCode::SERVICE_UNAVAILABLE)
+}
+
+/// Also returns the scheme of the gateway's URL.
+async fn measure_response_time(address: &str) -> io::Result<(Duration, &'static str)> {
     let deadline = Instant::now() + PROBE_TIMEOUT;
     let time_request = async || {
         let start = Instant::now();
-        timeout_at(deadline, request_health(address)).await?.map(|()| start.elapsed())
+        timeout_at(deadline, request_health(address)).await?.map(|scheme| (start.elapsed(), scheme))
     };
-    let mut min_time = time_request().await?;
+    let (mut min_time, scheme) = time_request().await?;
     for _ in 1..MAX_PROBE_COUNT {
         if min_time > MIN_SLOW_RESPONSE_TIME {
-            min_time = min_time.min(time_request().await.unwrap_or(min_time));
+            min_time = min_time.min(time_request().await.map_or(min_time, |(time, _)| time));
         }
     }
-    Ok(min_time)
+    Ok((min_time, scheme))
 }
 
-/// Sends no token. An HTTPS gateway answers plain HTTP with a TLS alert, which shows that it runs
-/// whichever authority signed its certificate.
-async fn request_health(address: &str) -> io::Result<()> {
+/// Returns the scheme. An HTTPS gateway answers plain HTTP with a TLS alert, which shows that it runs.
+async fn request_health(address: &str) -> io::Result<&'static str> {
     let mut socket = TcpStream::connect(address).await?;
     let request = format!("GET /healthz HTTP/1.1\r\nHost: {address}\r\nConnection: close\r\n\r\n");
     socket.write_all(request.as_bytes()).await?;
     let mut prefix = [0; 5];
     socket.read_exact(&mut prefix).await?;
-    if &prefix == b"HTTP/" || prefix.starts_with(&TLS_ALERT_PREFIX) {
-        return Ok(());
+    if &prefix == b"HTTP/" {
+        return Ok("http");
+    } else if prefix.starts_with(&TLS_ALERT_PREFIX) {
+        return Ok("https");
     }
     Err(io::Error::other("the response is neither HTTP nor TLS"))
+}
+
+/// Reports each gateway that runs and is not ready. Without any available shard, none can be ready.
+pub(super) fn diagnose_unready_gateways(
+    status: &ClusterStatus,
+    gateways: &mut [GatewayReport],
+) -> Vec<Problem> {
+    if !status.shards.iter().any(Result::is_ok) {
+        return Vec::new();
+    }
+    let unready = (gateways.iter_mut())
+        .filter(|gateway| gateway.state == NodeState::Up && gateway.is_ready == Some(false));
+    let problems = unready.map(|gateway| {
+        gateway.state = NodeState::Degraded;
+        Problem::new(
+            format!("{} runs, but fails /readyz: it does not reach the shards.", gateway.id),
+            "Check that it can connect to every log node, and that its identity.pem and \
+             trusted-cas.pem are current. Its log names a refused certificate.",
+        )
+    });
+    problems.collect()
 }

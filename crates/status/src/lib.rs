@@ -22,7 +22,7 @@ pub use applications::{
 pub use backup::{BackupReport, DamagedObjectReport, MAX_BACKUP_AGE};
 pub use cluster::{AgentReport, ClusterReport, Counts, LogNodeReport, NodeState, ShardReport};
 pub use diagnosis::{Problem, format_list};
-pub use gateways::GatewayReport;
+pub use gateways::{GatewayReport, probe_gateways};
 pub use observations::{Observations, fetch_cluster_report};
 pub use series::render_cluster_metrics;
 pub use throttles::ThrottleReport;

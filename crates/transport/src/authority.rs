@@ -92,19 +92,19 @@ impl Authority {
         &self.certificate_pem
     }
 
-    /// Writes a new key and certificate for `node` to `identity.pem` in `directory`. With a
-    /// `host`, the certificate is also valid for HTTPS on that DNS name or IP address.
-    pub fn issue_identity(
+    /// Writes a new key and certificate for `node` to `identity.pem` in `directory`. The
+    /// certificate is also valid for HTTPS on each DNS name or IP address in `hosts`.
+    pub fn issue_identity<'a>(
         &self,
         node: NodeId,
-        host: Option<&str>,
+        hosts: impl IntoIterator<Item = &'a str>,
         directory: &Path,
     ) -> Result<(), TransportError> {
         let mut parameters = build_parameters(&node.to_string());
         let name = format_certificate_name(node, &self.cluster_id);
-        let names =
-            [Some(&*name), host, self.permits_fault_injection.then_some(FAULT_INJECTION_NAME)];
-        let names: Vec<_> = names.into_iter().flatten().map(str::to_owned).collect();
+        let fault_injection_name = self.permits_fault_injection.then_some(FAULT_INJECTION_NAME);
+        let other_names = hosts.into_iter().chain(fault_injection_name).map(str::to_owned);
+        let names: Vec<_> = [name].into_iter().chain(other_names).collect();
         parameters.subject_alt_names = CertificateParams::new(names)?.subject_alt_names;
         parameters.use_authority_key_identifier_extension = true;
         parameters.key_usages = vec![KeyUsagePurpose::DigitalSignature];

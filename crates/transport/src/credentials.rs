@@ -58,6 +58,11 @@ fn parse_certificate_name(certificate: &CertificateDer<'_>) -> Option<(NodeId, S
     (name == format_certificate_name(node, cluster_id)).then(|| (node, cluster_id.to_owned()))
 }
 
+/// Returns the node and the cluster id that the PEM text `identity` names, without verifying it.
+pub fn parse_identity_name(identity: &[u8]) -> Option<(NodeId, String)> {
+    parse_certificate_name(&CertificateDer::from_pem_slice(identity).ok()?)
+}
+
 /// One version of the credential files.
 pub(crate) struct Credentials {
     cluster_id: String,

@@ -1,22 +1,38 @@
 //! Reads a socket's `TCP_INFO`, for which rustix has no function.
 
-use std::os::fd::{AsRawFd, OwnedFd};
+use std::{
+    os::fd::{AsRawFd, OwnedFd, RawFd},
+    time::Duration,
+};
 
 use tailfold_protocol::machine::SegmentCounts;
 
-pub(crate) fn read_segment_counts(socket: &OwnedFd) -> Option<SegmentCounts> {
+fn read_tcp_info(descriptor: RawFd) -> Option<libc::tcp_info> {
     // SAFETY: `tcp_info` consists of integers.
     let mut info: libc::tcp_info = unsafe { std::mem::zeroed() };
     let mut size_bytes = size_of_val(&info) as libc::socklen_t;
-    let (descriptor, buffer) = (socket.as_raw_fd(), (&raw mut info).cast());
+    let buffer = (&raw mut info).cast();
     // SAFETY: the kernel writes at most `size_bytes` to `buffer`, which has that size.
     let result = unsafe {
         libc::getsockopt(descriptor, libc::IPPROTO_TCP, libc::TCP_INFO, buffer, &raw mut size_bytes)
     };
-    (result == 0).then_some(SegmentCounts {
+    (result == 0).then_some(info)
+}
+
+pub(crate) fn read_segment_counts(socket: &OwnedFd) -> Option<SegmentCounts> {
+    read_tcp_info(socket.as_raw_fd()).map(|info| SegmentCounts {
         sent_count: info.tcpi_data_segs_out,
         retransmitted_count: info.tcpi_total_retrans,
     })
+}
+
+/// Returns the time since the peer's last segment, if the kernel is repeating data or probes that the
+/// peer has not acknowledged. A peer that only stops reading acknowledges each probe.
+pub fn measure_peer_silence(descriptor: RawFd) -> Option<Duration> {
+    let info = read_tcp_info(descriptor)?;
+    let silence_ms = info.tcpi_last_ack_recv.min(info.tcpi_last_data_recv);
+    (info.tcpi_retransmits > 1 || info.tcpi_probes > 1)
+        .then(|| Duration::from_millis(silence_ms.into()))
 }
 
 #[cfg(test)]

@@ -1,13 +1,20 @@
 //! `tailfold certificates`: replaces certificates in a cluster directory. Running nodes load the
 //! changed files within a second.
 
-use std::path::PathBuf;
+use std::{
+    path::{Path, PathBuf},
+    sync::Arc,
+    time::Duration,
+};
 
 use serde_json::json;
+use tailfold_client::{Client, ClientConfig};
 use tailfold_cluster::{ClusterDirectory, JoinFile, RotationStep};
-use tailfold_protocol::NodeId;
+use tailfold_protocol::{NodeId, Role, cluster::ClusterMap};
 
 use crate::{connection::DEFAULT_CLUSTER_DIRECTORY, output::OutputArguments};
+
+const MAP_TIMEOUT: Duration = Duration::from_secs(3);
 
 #[derive(clap::Args)]
 pub struct Arguments {
@@ -37,14 +44,33 @@ enum Command {
     },
 }
 
-pub fn run_command(arguments: Arguments) -> anyhow::Result<()> {
+/// Returns `None` if no log node answers. Certificates must also be renewable after they have expired.
+async fn fetch_map(cluster: &Path) -> Option<Arc<ClusterMap>> {
+    let fetch = async {
+        let config = ClientConfig { timeout: MAP_TIMEOUT, ..ClientConfig::load(cluster)? };
+        let client = Client::connect(config).await?;
+        anyhow::Ok(client.fetch_cluster_map().await.unwrap_or_else(|_| client.get_cluster_map()))
+    };
+    let warn = |error: &anyhow::Error| {
+        eprintln!(
+            "warning: gateways get only the hosts in the cluster directory's node.toml files: {error:#}"
+        );
+    };
+    fetch.await.inspect_err(warn).ok()
+}
+
+pub async fn run_command(arguments: Arguments) -> anyhow::Result<()> {
     let mut directory = ClusterDirectory::open(&arguments.cluster)?;
     match arguments.command {
         Command::Renew { mut nodes, output } => {
             if nodes.is_empty() {
                 nodes.extend(directory.list_nodes()?);
             }
-            nodes.iter().try_for_each(|node| directory.renew_certificate(*node))?;
+            let map = match nodes.iter().any(|node| node.role == Role::Gateway) {
+                true => fetch_map(&arguments.cluster).await,
+                false => None,
+            };
+            nodes.iter().try_for_each(|node| directory.renew_certificate(*node, map.as_deref()))?;
             tailfold_transport::files::sync_file_system(directory.get_path())?;
             output.print_result(&json!({ "renewed": nodes }), |_| {
                 format!("Renewed {} certificates. Copy each identity.pem to its node.", nodes.len())
@@ -60,7 +86,8 @@ pub fn run_command(arguments: Arguments) -> anyhow::Result<()> {
             })
         }
         Command::RotateCa(output) => {
-            let step = directory.rotate_authority()?;
+            let step =
+                directory.rotate_authority(fetch_map(&arguments.cluster).await.as_deref())?;
             output.print_result(&json!({ "step": step }), |_| describe_step(step).to_owned())
         }
     }

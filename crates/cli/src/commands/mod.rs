@@ -174,7 +174,7 @@ impl Command {
             Self::Backup(command) => block_on(backup::run_command(command)),
             Self::AdminLog(arguments) => block_on(admin_log::run_command(arguments)),
             Self::Node(arguments) => block_on(node::run_command(arguments)),
-            Self::Certificates(arguments) => certificates::run_command(arguments),
+            Self::Certificates(arguments) => block_on(certificates::run_command(arguments)),
             Self::Inspect(arguments) => inspect::run_command(arguments),
 
             // Test a cluster.

@@ -14,7 +14,7 @@ use tailfold_protocol::{
 
 use super::openapi::Binary;
 use crate::{
-    access::Caller,
+    access::{Caller, UnconfirmedCaller},
     error::ApiError,
     extract::{AppPath, NoParameters, Path, Query, SendTo},
     idempotency_key::ChangeKey,
@@ -27,7 +27,7 @@ use crate::{
     responses((status = 200, body = Vec<ApplicationReport>, description = "The applications"))
 )]
 pub(super) async fn list_applications(
-    caller: Caller,
+    UnconfirmedCaller(caller): UnconfirmedCaller,
     _: Query<NoParameters>,
 ) -> Json<Vec<ApplicationReport>> {
     let mut applications = list_application_reports(&caller.gateway.client.get_cluster_map());
@@ -147,7 +147,13 @@ pub(super) async fn list_deployments(
         .authorize_prefix(Action::Describe, &app, key.as_ref().unwrap_or(&caller.grant.key_prefix))
         .await?;
     let gateway = &caller.gateway;
-    Ok(Json(caller.get_auditor().list_deployments(&gateway.client, &app, key.as_deref()).await?))
+    let mut reports =
+        caller.get_auditor().list_deployments(&gateway.client, &app, key.as_deref()).await?;
+    for DeploymentReport { send_to, canary, .. } in &mut reports {
+        send_to.retain(|receiver| caller.grant.can_describe_receiver(&app, receiver));
+        canary.iter_mut().for_each(|canary| canary.restrict_to_scope(&caller.grant));
+    }
+    Ok(Json(reports))
 }
 
 #[derive(Deserialize, utoipa::IntoParams)]

@@ -1,6 +1,10 @@
 //! The response to a bulk append that waits for each record's outputs.
 
-use std::time::{Duration, Instant};
+use std::{
+    collections::BTreeSet,
+    sync::{Arc, Mutex},
+    time::{Duration, Instant},
+};
 
 use axum::response::Response;
 use futures_util::{FutureExt, StreamExt, stream};
@@ -48,15 +52,28 @@ impl Calls {
         let Self { app, keys, wait, encoding } = self;
         let (client, deadline) = (caller.gateway.client.clone(), Instant::now() + wait);
         let interruption = caller.wait_for_interruption().map(drop).boxed().shared();
+        // Each further record of a shard that has not answered by `deadline` would add a timeout.
+        let silent_shards = Arc::new(Mutex::new(BTreeSet::new()));
         let lines = stream::iter(keys.into_iter().zip(results)).map(move |(key, result)| {
-            let (client, interruption, _reservation) =
-                (client.clone(), interruption.clone(), &reservation);
+            let (client, interruption, silent_shards, _reservation) =
+                (client.clone(), interruption.clone(), silent_shards.clone(), &reservation);
             async move {
                 let mut encoder = LineEncoder::new(encoding);
                 let write_line = async {
                     let (receipt, wait) = (result?, deadline - Instant::now());
                     // The block sends no request after the interruption.
-                    let outputs = async { client.wait_for_outputs(app, &key, receipt, wait).await };
+                    let outputs = async {
+                        let shard = client.locate_shard(app, &key);
+                        let lock_shards = || silent_shards.lock().expect("no panic holds the lock");
+                        if lock_shards().contains(&shard) {
+                            return Ok(None);
+                        }
+                        let outputs = client.request_outputs(app, &key, receipt, wait).await;
+                        if outputs.is_none() && Instant::now() >= deadline {
+                            lock_shards().insert(shard);
+                        }
+                        outputs.unwrap_or(Ok(None))
+                    };
                     let outputs = wait_until_interrupted(outputs, interruption).await;
                     let outputs =
                         outputs.map_err(|error| ApiError::from(error).mark_saved(&receipt))?;

@@ -4,10 +4,10 @@ use std::{sync::Arc, time::Duration};
 
 use axum::{Json, extract::State, response::Response};
 use futures_util::{FutureExt, future::select_ok};
-use tailfold_protocol::{Error, access::Action};
+use tailfold_protocol::{Error, access::Action, shard::ShardRequest};
 
 use crate::{
-    access::Caller,
+    access::UnconfirmedCaller,
     error::ApiError,
     extract::{NoParameters, Path, Query, WorkloadPath},
     node::Gateway,
@@ -24,7 +24,7 @@ const READINESS_TIMEOUT: Duration = Duration::from_secs(1);
     responses((status = 200, body = WorkloadReport, description = "The workload"))
 )]
 pub(super) async fn describe_workload(
-    caller: Caller,
+    UnconfirmedCaller(caller): UnconfirmedCaller,
     Path(path): Path<WorkloadPath>,
     _: Query<NoParameters>,
 ) -> Result<Json<WorkloadReport>, ApiError> {
@@ -38,7 +38,7 @@ pub(super) async fn describe_workload(
     responses((status = 200, body = ClusterReport, description = "Also returned while parts of the cluster are down"))
 )]
 pub(super) async fn get_status(
-    caller: Caller,
+    UnconfirmedCaller(caller): UnconfirmedCaller,
     _: Query<NoParameters>,
 ) -> Result<Json<Arc<ClusterReport>>, ApiError> {
     caller.authorize_cluster(Action::Describe)?;
@@ -50,7 +50,9 @@ pub(super) async fn get_status(
     get, path = "/metrics", tag = "status",
     responses((status = 200, body = String, description = "The Prometheus text format"))
 )]
-pub(super) async fn get_metrics(caller: Caller) -> Result<Response, ApiError> {
+pub(super) async fn get_metrics(
+    UnconfirmedCaller(caller): UnconfirmedCaller,
+) -> Result<Response, ApiError> {
     caller.authorize_cluster(Action::Describe)?;
     render_metrics(State(caller.gateway)).await
 }
@@ -70,7 +72,8 @@ pub(super) async fn check_health() -> &'static str {
 
 /// Check that the gateway can serve requests
 ///
-/// It is ready when it has the tokens, it is not draining, and at least one shard answers.
+/// It is ready when it has the tokens, it is not draining, at least one shard answers, and no other
+/// gateway reaches more shards.
 #[utoipa::path(get, path = "/readyz", tag = "status", security(), responses((status = 200, body = String, description = "ok")))]
 pub(super) async fn check_readiness(
     State(gateway): State<Arc<Gateway>>,
@@ -84,15 +87,20 @@ pub(super) async fn check_readiness(
     {
         return Err(Error::Unavailable(format!("{} is draining", gateway.node)).into());
     }
-    let client = gateway.client.with_timeout(READINESS_TIMEOUT);
+    let client = gateway.query_client.with_timeout(READINESS_TIMEOUT);
     let probe_shards = async {
-        let Some(map) = client.wait_for_cluster_map(0).now_or_never() else { return false };
-        let probes = map.list_shards().map(|shard| Box::pin(client.fetch_shard_status(shard)));
+        let Some(map) = gateway.client.wait_for_cluster_map(0).now_or_never() else { return false };
+        // An empty report is the cheapest request that needs a shard's majority.
+        let probe_shard =
+            |shard| client.request_shard(shard, ShardRequest::ReportThrottles(Vec::new()));
+        let probes = map.list_shards().map(|shard| Box::pin(probe_shard(shard)));
         select_ok(probes).await.is_ok()
     };
-    if gateway.readiness_probe.run_shared(probe_shards).await {
-        Ok("ok\n")
-    } else {
+    if !gateway.readiness_probe.run_shared(probe_shards).await {
         Err(Error::Unavailable("the gateway reaches no shard".into()).into())
+    } else if gateway.presence.is_behind_peer() {
+        Err(Error::Unavailable("another gateway reaches more shards".into()).into())
+    } else {
+        Ok("ok\n")
     }
 }

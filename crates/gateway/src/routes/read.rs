@@ -11,9 +11,10 @@ use tokio::time::timeout;
 
 use super::streams::{create_lines_response, stream_lines};
 use crate::{
-    access::Caller,
+    access::{Caller, UnconfirmedCaller},
     error::ApiError,
     extract::{AppPath, Path, Query, WorkloadPath},
+    isolation::IsolationWatch,
     lines::{Encoding, LineEncoder},
 };
 
@@ -82,7 +83,7 @@ pub(super) async fn read_inputs(
     responses((status = 200, body = Object, content_type = "application/x-ndjson", description = "JSON Lines"))
 )]
 pub(super) async fn read_outputs(
-    caller: Caller,
+    UnconfirmedCaller(caller): UnconfirmedCaller,
     Path(path): Path<WorkloadPath>,
     Query(parameters): Query<ReadParameters>,
 ) -> Result<Response, ApiError> {
@@ -92,7 +93,13 @@ pub(super) async fn read_outputs(
     let mut follower = client.follow_outputs(app, &path.key, from);
     let route_count = follower.count_route_changes();
     // A stream also starts with a page, so that a refusal has its status code.
-    let outputs = client.read_outputs(app, &path.key, from, limit, Duration::ZERO).await?;
+    let read_page = async {
+        caller.confirm_token().await?;
+        Ok(client.read_outputs(app, &path.key, from, limit, Duration::ZERO).await?)
+    };
+    let shards = vec![client.locate_shard(app, &path.key)];
+    let isolation = IsolationWatch { gateway: caller.gateway.clone(), shards };
+    let outputs = isolation.run_until_isolated(read_page).await?;
     let ReadParameters { encoding, limit, .. } = parameters;
     let limit = limit.unwrap_or(u64::MAX);
     let (lines, line_count) = encode_outputs(&outputs, encoding, limit)?;
@@ -113,7 +120,7 @@ pub(super) async fn read_outputs(
             Ok(Some((lines, (follower, limit - line_count))))
         },
     );
-    Ok(stream_lines(caller, stream::iter([Ok(lines)]).chain(later_lines)))
+    Ok(stream_lines(caller, stream::iter([Ok(lines)]).chain(isolation.watch_stream(later_lines))))
 }
 
 /// Returns the lines of the first `limit` outputs, and their count.
@@ -176,7 +183,7 @@ pub(super) struct SubscribeParameters {
     )
 )]
 pub(super) async fn subscribe_outputs(
-    caller: Caller,
+    UnconfirmedCaller(caller): UnconfirmedCaller,
     Path(path): Path<AppPath>,
     Query(parameters): Query<SubscribeParameters>,
 ) -> Result<Response, ApiError> {
@@ -188,10 +195,8 @@ pub(super) async fn subscribe_outputs(
         (cursor, _) => Start::Cursor(cursor.parse()?),
     };
     let shards = match (parameters.partition, parameters.partition_count) {
-        (Some(index), Some(count)) => {
-            Some(caller.gateway.client.list_partition_shards(index, count)?)
-        }
-        (None, None) => None,
+        (Some(index), Some(count)) => caller.gateway.client.list_partition_shards(index, count)?,
+        (None, None) => caller.gateway.client.list_partition_shards(0, 1)?,
         _ => {
             return Err(ApiError::new_invalid(
                 "pass both partition and partition_count, or neither",
@@ -202,17 +207,21 @@ pub(super) async fn subscribe_outputs(
         let options = SubscribeOptions {
             start,
             key_prefix: key_prefix.clone(),
-            shards: shards.clone(),
+            shards: Some(shards.clone()),
             ..Default::default()
         };
         caller.gateway.client.subscribe(app, options)
     };
-    let end = if parameters.follow {
-        None
-    } else {
-        Some(subscribe(Start::Latest).await?.get_cursor().clone())
+    let open_subscription = async {
+        caller.confirm_token().await?;
+        let end = match parameters.follow {
+            true => None,
+            false => Some(subscribe(Start::Latest).await?.get_cursor().clone()),
+        };
+        Ok((subscribe(start).await?, end))
     };
-    let subscription = subscribe(start).await?;
+    let isolation = IsolationWatch { gateway: caller.gateway.clone(), shards: shards.clone() };
+    let (subscription, end) = isolation.run_until_isolated(open_subscription).await?;
     let mut encoder = LineEncoder::new(parameters.encoding);
     encoder.write_cursor(subscription.get_cursor());
     let first_line = encoder.take_lines();
@@ -220,7 +229,10 @@ pub(super) async fn subscribe_outputs(
         SubscriptionLines { subscription, end, encoder },
         SubscriptionLines::read_chunk,
     );
-    Ok(stream_lines(caller, stream::iter([Ok(first_line)]).chain(later_lines)))
+    Ok(stream_lines(
+        caller,
+        stream::iter([Ok(first_line)]).chain(isolation.watch_stream(later_lines)),
+    ))
 }
 
 struct SubscriptionLines {

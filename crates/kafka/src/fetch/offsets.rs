@@ -78,7 +78,7 @@ async fn find_offset(
 ) -> ListOffsetsPartitionResponse {
     let locate = async {
         let partition = caller.resolve_leader(topic, request.partition_index)?;
-        (locate_time(&caller.broker, partition, request.timestamp).await)
+        (locate_time(caller, partition, request.timestamp).await)
             .map_err(Refusal::map_transient(ResponseError::NotLeaderOrFollower))
     };
     let response =
@@ -92,10 +92,10 @@ async fn find_offset(
     }
 }
 
-/// Returns the sequence and the timestamp of the first output that was committed at or after
+/// Returns the sequence and the timestamp of the token's first output that was committed at or after
 /// `time_ms`. The shard knows only a lower bound, from which this function searches by bisection.
 async fn locate_time(
-    broker: &Broker,
+    caller: &Caller,
     partition: Partition,
     time_ms: i64,
 ) -> Result<Option<(OutputSequence, i64)>, Error> {
@@ -104,7 +104,7 @@ async fn locate_time(
         EARLIEST_TIMESTAMP => OutputTarget::Earliest,
         _ => OutputTarget::Time(Timestamp(time_ms.saturating_mul(1000))),
     };
-    let location = locate_outputs(broker, partition, target).await?;
+    let location = locate_outputs(&caller.broker, partition, target).await?;
     let (Some(mut low), OutputTarget::Time(_)) = (location.target, target) else {
         return Ok(location.target.map(|sequence| (sequence, -1)));
     };
@@ -112,7 +112,7 @@ async fn locate_time(
     let (mut high, mut found) = (location.high_watermark, None);
     while low < high {
         let middle = OutputSequence(low.0.midpoint(high.0));
-        let output = read_first_output(broker, partition, middle..high).await?;
+        let output = read_first_output(caller, partition, middle..high).await?;
         // A log node of release 0.2 sends no times.
         match output.map(|(sequence, time)| (sequence, time.map_or(time_ms, u64::cast_signed))) {
             Some((sequence, commit_time_ms)) if commit_time_ms < time_ms => low = sequence + 1,
@@ -122,17 +122,18 @@ async fn locate_time(
     Ok(found)
 }
 
-/// Returns the sequence and the commit time of the application's first output in `sequences`.
+/// Returns the sequence and the commit time of the token's first output in `sequences`.
 async fn read_first_output(
-    broker: &Broker,
+    caller: &Caller,
     partition: Partition,
     sequences: Range<OutputSequence>,
 ) -> Result<Option<(OutputSequence, Option<u64>)>, Error> {
+    let (broker, key_prefix) = (&caller.broker, caller.grant.key_prefix.clone());
     let location =
         locate_outputs(broker, partition, OutputTarget::Sequence(sequences.start)).await?;
     let (requested, first) = (sequences.start.0, location.first.0);
     let start = location.target.ok_or(Error::Trimmed { requested, first })?;
-    let options = SubscribeOptions { window_bytes_per_shard: 1, ..Default::default() };
+    let options = SubscribeOptions { key_prefix, window_bytes_per_shard: 1, ..Default::default() };
     let mut subscription = subscribe_partition(broker, partition, start, options).await?;
     loop {
         let chunk = subscription.next_batch().await?;

@@ -61,9 +61,10 @@ fn create_server(node: NodeId, client: &Client, seed: u64) -> Arc<KafkaServer> {
         client: client.clone(),
         limits: KafkaLimits::new(requests, CONSUMER_MEMORY_BYTES, &throttles),
         refresh_map: Box::new(move || {
-            let client = map_client.clone();
+            let client = map_client.with_timeout(std::time::Duration::from_millis(500));
             async move { client.fetch_cluster_map().await }.boxed()
         }),
+        presence: Arc::default(),
         random: StdRng::seed_from_u64(seed),
     }))
 }

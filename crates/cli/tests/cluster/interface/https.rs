@@ -99,3 +99,39 @@ async fn reloads_a_valid_certificate_and_ignores_an_invalid_one() {
     let is_reloaded = async || fetch_certificate(&fixture, &config) == renewed_certificate;
     wait_until("the gateway serves the renewed certificate", is_reloaded).await.unwrap();
 }
+
+#[tokio::test]
+async fn ignores_the_identity_of_another_node() {
+    let mut fixture = Fixture::start().await;
+    let listen_on_all_addresses = |config: &mut NodeConfig| {
+        config.listen_address = config.listen_address.replace("127.0.0.1", "0.0.0.0");
+    };
+    let config = restart_gateway(&mut fixture, listen_on_all_addresses).await;
+    let expected = read_certificate(&config, IDENTITY_FILE);
+    let agent = fixture.cluster.get_config(fixture.cluster.list_nodes(Role::Agent)[0]).unwrap();
+    let identity = fs::read_to_string(agent.directory.join(IDENTITY_FILE)).unwrap();
+    tailfold_transport::files::replace_file(&config.directory.join(IDENTITY_FILE), &identity)
+        .unwrap();
+    let log_path = fixture.cluster.get_log_path(config.id).unwrap();
+    let is_logged = async || fs::read_to_string(&log_path).unwrap().contains("HTTPS certificate");
+    wait_until("the gateway has read the file", is_logged).await.unwrap();
+    assert_eq!(fetch_certificate(&fixture, &config), expected);
+}
+
+#[tokio::test]
+async fn a_renewed_certificate_names_the_registered_host_of_a_moved_gateway() {
+    let fixture = Fixture::start().await;
+    let gateway = fixture.cluster.list_nodes(Role::Gateway)[0];
+    let client = tailfold_client::Client::start(fixture.cluster.get_client_config()).unwrap();
+    for (host, is_expected) in [("moved.invalid", true), ("fault-injection.x.tailfold", false)] {
+        client.register_node(gateway, &format!("{host}:443"), "a").await.unwrap();
+        fixture.run_command("certificates renew gateway-0", "").await.get_text();
+        let certificate =
+            read_certificate(fixture.cluster.get_config(gateway).unwrap(), IDENTITY_FILE);
+        let certificate = rustls::server::ParsedCertificate::try_from(&certificate).unwrap();
+        let is_named = |host: &str| {
+            rustls::client::verify_server_name(&certificate, &host.try_into().unwrap()).is_ok()
+        };
+        assert_eq!((is_named("127.0.0.1"), is_named(host)), (true, is_expected));
+    }
+}

@@ -119,3 +119,55 @@ async fn consumers_that_catch_up_stay_connected_and_within_the_gateways_budget()
     };
     assert_within_budget(pid, join_all((0..60).map(catch_up))).await;
 }
+
+/// Its query returns 50,000 digits, and each input changes all of them. With an argument, the query
+/// emits until the output limit.
+const WINDOW_MODULE: &str = r#"(module (import "tailfold" "emit" (func $emit (param i32 i32)))
+    (memory (export "memory") 1) (data (i32.const 0) "[0,0]")
+    (func (export "apply") (param i32 i64 i64)
+        (i32.store8 (i32.const 1) (i32.xor (i32.load8_u (i32.const 1)) (i32.const 1))))
+    (func (export "query") (param $length i32) (local $count i32)
+        (loop $endless (if (local.get $length)
+            (then (call $emit (i32.const 0) (i32.const 65536)) (br $endless))))
+        (call $emit (i32.const 0) (i32.const 1))
+        (loop $digits (call $emit (i32.const 1) (i32.const 2))
+            (local.set $count (i32.add (local.get $count) (i32.const 1)))
+            (br_if $digits (i32.lt_u (local.get $count) (i32.const 50000))))
+        (call $emit (i32.const 3) (i32.const 2))))"#;
+
+#[tokio::test(flavor = "multi_thread")]
+async fn an_explanation_with_many_changes_ends_early() {
+    let fixture = Fixture::start().await;
+    fixture.send("PUT /v1/apps/window", WINDOW_MODULE).await.parse_json();
+    for _ in 0..10 {
+        append_to_keys(&fixture, "window", 1, "a").await;
+    }
+    let explanation = fixture.get("/v1/apps/window/workloads/m0/explain").await.parse_json();
+    assert_eq!(explanation["inputs"][0]["changes"].as_array().unwrap().len(), 50_000);
+    assert!(explanation["next_offset"].as_u64().unwrap() <= 4, "{}", explanation["next_offset"]);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn unread_responses_hold_back_their_token() {
+    let mut fixture = Fixture::start().await;
+    let pid = restart_node(&mut fixture, Role::Gateway).await;
+    let body = "{\"key\":\"m1\",\"text\":\"a\"}\n".repeat(65_536);
+    let fill_share = async {
+        let mut unread_responses = Vec::new();
+        loop {
+            assert!(unread_responses.len() < 20, "no request was refused");
+            let request = fixture.build_request("POST /v1/apps/echo/inputs?producer=new");
+            let response = request.body(body.clone()).send().await.unwrap();
+            if response.status() == 429 {
+                break;
+            }
+            unread_responses.push(response.error_for_status().unwrap());
+        }
+        fixture.append("a small request").await;
+        for response in unread_responses {
+            assert_eq!(response.text().await.unwrap().lines().count(), 65_537);
+        }
+        fixture.send("POST /v1/apps/echo/inputs?producer=new", body.clone()).await.get_text();
+    };
+    assert_within_budget(pid, fill_share).await;
+}

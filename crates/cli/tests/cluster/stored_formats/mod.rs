@@ -188,7 +188,7 @@ fn permit_fault_injection(path: &Path) -> Result<()> {
     Ok(directory
         .list_nodes()?
         .into_iter()
-        .try_for_each(|node| directory.renew_certificate(node))?)
+        .try_for_each(|node| directory.renew_certificate(node, None))?)
 }
 
 async fn check_fixture(fixture: &Path, clock_offset_s: i64) -> Result<()> {

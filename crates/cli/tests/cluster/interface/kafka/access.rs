@@ -4,7 +4,7 @@ use kafka_protocol::{ResponseError::*, messages::MetadataRequest, protocol::StrB
 use tailfold_bench::kafka_client::{KafkaConnection, build_produce_request};
 
 use super::{
-    consumers::fetch_records,
+    consumers::{fetch_records, find_offset},
     support::{Peer, assert_input_count, build_batch, create_token},
 };
 use crate::{
@@ -61,4 +61,19 @@ async fn a_token_reaches_only_the_topics_keys_and_groups_of_its_scope() {
         assert_eq!(actual, expected, "{arguments}");
     }
     assert_input_count(&fixture, 1).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_seek_to_a_time_finds_only_outputs_of_the_tokens_prefix() {
+    let fixture = Fixture::start_with(|options| options.settings.shard_count = 1).await;
+    for key in ["us-1", "eu-1", "us-1"] {
+        let target = format!("POST /v1/apps/echo/workloads/{key}/inputs?wait=30s");
+        fixture.send(&target, "a").await.parse_json();
+    }
+    let first_offset = find_offset(&mut Peer::connect(&fixture).await, "echo.outputs", 0, 0).await;
+    for (prefix, expected) in [("eu-", first_offset + 1), ("uk-", -1)] {
+        let arguments = format!("{prefix}reader --role consumer --app echo --key-prefix {prefix}");
+        let peer = &mut Peer::connect_as(&fixture, &arguments).await;
+        assert_eq!(find_offset(peer, "echo.outputs", 0, 0).await, expected);
+    }
 }

@@ -14,6 +14,7 @@ use super::support::{KEY_COUNT, Peer, SHARD_COUNT, build_batch, parse_code};
 use crate::interface::fixture::{ECHO_MODULE, Fixture};
 
 pub const LATEST: i64 = -1;
+const EARLIEST: i64 = -2;
 
 pub async fn find_offset(
     peer: &mut Peer,
@@ -49,6 +50,10 @@ async fn read_values(peer: &mut Peer, topic: &'static str, time_ms: i64) -> Vec<
     for partition in 0..SHARD_COUNT {
         let mut offset = find_offset(peer, topic, partition, time_ms).await;
         let end = find_offset(peer, topic, partition, LATEST).await;
+        if offset == -1 {
+            // The token has no output from `time_ms` on. Fetches must still reach the end.
+            offset = find_offset(peer, topic, partition, EARLIEST).await;
+        }
         for attempt in 0.. {
             assert!(attempt < 100, "the position stays at {offset}, expected {end}");
             if offset == end {

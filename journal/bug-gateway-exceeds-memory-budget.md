@@ -1,0 +1,19 @@
+# Responses, explanations and queries took a gateway above its memory budget
+
+**Found by** models' independent tests of the HTTP API and of replay, on release 0.3.0.
+
+**How it showed.** 100 unread bulk responses took 897 MiB of a budget of 256 MiB. Two explanations of a sliding window
+of 100 KB took 2,297 MiB of 1,024. A `query` that emits in an endless loop took 1,081 MiB of 512.
+
+**Cause.** Nothing was charged for a complete response, for an explanation's changes and parsed states, or for a call's
+outputs.
+
+**Fix.** A complete response above 32 KiB is charged to its token until it is written, and its connection is closed
+after 60 s without progress. An explanation counts its changes toward its 16 MiB, and extends its replay's reservation.
+
+**Cost.** A read gets 429 while its token's unread responses fill its share. An explanation with many changes has fewer
+inputs on each page.
+
+**Tests.** `unread_responses_hold_back_their_token` and `an_explanation_with_many_changes_ends_early` in
+`crates/cli/tests/cluster/interface/memory_budgets.rs`, and `closes_a_connection_only_while_it_accepts_no_chunk` in
+`crates/gateway/src/response_charge.rs`.
