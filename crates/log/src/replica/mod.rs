@@ -7,6 +7,7 @@ mod apply_pacing;
 mod backup;
 mod checkpoints;
 mod clock;
+mod first_election;
 mod hard_state;
 mod load_report;
 mod membership;
@@ -43,6 +44,7 @@ use self::{
     backup::ReplicaBackup,
     checkpoints::Checkpoints,
     clock::list_node_times,
+    first_election::FirstElection,
     hard_state::queue_write,
     load_report::LoadMeter,
     membership::{MembershipPolicy, is_leaderless},
@@ -88,6 +90,7 @@ pub struct Replica {
     load: LoadMeter,
     random: Xoshiro256PlusPlus,
     tick_count: u64,
+    first_election: FirstElection,
     /// The replica started as a sole voter without a proof, and has since led no request of another node.
     is_history_private: bool,
 }
@@ -131,6 +134,7 @@ impl Replica {
             load: LoadMeter::default(),
             random,
             tick_count: 0,
+            first_election: FirstElection::default(),
             is_history_private: raft.is_unproven_sole_voter(),
 
             raft,
@@ -252,6 +256,7 @@ impl Replica {
 
     pub fn handle_peer_connection(&mut self, peer: NodeId) {
         self.raft.handle_connection(peer);
+        self.first_election.handle_connection(&mut self.raft);
     }
 
     pub fn handle_peer_disconnection(&mut self, peer: NodeId) {
@@ -312,14 +317,18 @@ impl Replica {
         if let Some(index) = self.backup.tick(&self.raft, lane, peers, service) {
             self.checkpoints.propose_seal(&mut self.raft, index);
         }
+        let is_preferred =
+            lane.view_group(self.group, peers).placement.first() == Some(&lane.get_node_id());
+        let defers_election = self.first_election.tick(&self.raft, peers, is_preferred);
         let view = lane.view_group(self.group, peers);
         let is_collecting_maps =
             self.tick_count < MAP_COLLECTION_TICKS && !self.raft.is_new_replicated_group();
         self.raft.set_awaits_placement(awaits_map || is_collecting_maps);
         let candidacy = match self.can_campaign(lane) {
+            _ if defers_election => Candidacy::Ineligible,
             false if self.must_share_log(lane) => Candidacy::Normal,
             false => Candidacy::Ineligible,
-            true if view.placement.first() == Some(&view.node) => Candidacy::Preferred,
+            true if is_preferred => Candidacy::Preferred,
             true => Candidacy::Normal,
         };
         self.raft.tick(&Tick {

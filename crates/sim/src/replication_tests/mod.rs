@@ -8,6 +8,7 @@ mod damage;
 mod degradation;
 mod failed_disks;
 mod failover;
+mod first_start;
 mod leader_orders;
 mod membership;
 mod old_histories;
