@@ -10,3 +10,4 @@ mod model;
 mod sampling;
 mod scenarios;
 mod stops;
+mod unproven_disks;
