@@ -80,7 +80,9 @@ impl GroupClock {
         }
         match self.extrapolate_time(now) {
             Some(time) => {
-                Some(compute_with_substitute(node_times, time)?.max(self.floor.min(time)))
+                // A process that has just started has no floor yet.
+                let min_time = self.floor.min(time).max(self.committed_time);
+                Some(compute_with_substitute(node_times, time)?.max(min_time))
             }
             None => compute_certain_time(node_times),
         }
@@ -185,6 +187,15 @@ mod tests {
         assert_eq!(compute_hour(&clock, [Some(1), Some(9), None]), Some(9));
         assert_eq!(compute_hour(&clock, [Some(20), Some(9), None]), Some(9));
         assert_eq!(compute_hour(&clock, [None, Some(9), None]), None);
+    }
+
+    #[test]
+    fn a_restarted_process_starts_at_the_committed_time_after_the_clocks_were_set_back() {
+        let (mut clock, now, committed) =
+            (GroupClock::default(), MonotonicTime(0), Timestamp(2 * HOUR_US));
+        clock.record_committed_time(now, committed);
+        let times = [Some(Timestamp(HOUR_US)); 3].into_iter();
+        assert_eq!(clock.compute_majority_time(now, times, 2), Some(committed));
     }
 
     #[test]
