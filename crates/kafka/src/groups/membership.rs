@@ -102,6 +102,17 @@ impl Member {
         }
     }
 
+    /// Returns `None` if the assignment is malformed.
+    fn list_assigned_topics(&self) -> Option<BTreeSet<&str>> {
+        let mut fields = FieldReader(&self.assignment);
+        let (_version, topic_count) = (fields.read_i16()?, fields.read_i32()?);
+        let topics = (0..topic_count).map(|_| {
+            let (topic, partition_count) = (fields.read_string()?, fields.read_i32()?);
+            fields.read_bytes(i64::from(partition_count) * size_of::<i32>() as i64).map(|_| topic)
+        });
+        topics.collect()
+    }
+
     /// A member cannot send heartbeats while it waits for a response.
     fn get_deadline(&self, phase: Phase) -> Option<Instant> {
         let session_end = self.last_seen_at + self.settings.session_timeout;
@@ -217,13 +228,10 @@ impl Membership {
             return self.replies.push_reply(waiter, Err(ResponseError::InconsistentGroupProtocol));
         }
         if let Some(previous_id) = previous_id.filter(|previous_id| *previous_id != id) {
+            let inherits_assignment = self.can_inherit_assignment(&previous_id, &settings);
             let previous = self.take_member(&previous_id, ResponseError::FencedInstanceId);
             let previous = previous.expect("find_instance returned a member");
-            if self.phase == Phase::Stable
-                && settings.find_subscription(&self.protocol).is_some()
-                && (previous.settings.list_topics())
-                    .is_none_or(|topics| Some(topics) == settings.list_topics())
-            {
+            if inherits_assignment {
                 // The replacement must not be the leader, whose new assignments would be ignored.
                 let response =
                     self.build_join_response(previous_id).with_member_id(id.clone().into());
@@ -235,6 +243,27 @@ impl Membership {
         }
         self.begin_rebalance(now);
         self.members.insert(id, Member::new(settings, now, Some(waiter)));
+    }
+
+    /// Returns whether a process with `settings` can replace `previous_id` without a rebalance.
+    fn can_inherit_assignment(&self, previous_id: &str, settings: &MemberSettings) -> bool {
+        let (previous, topics) = (&self.members[previous_id], settings.list_topics());
+        // A stored generation has no subscriptions.
+        let previous_topics =
+            previous.settings.list_topics().or_else(|| previous.list_assigned_topics());
+        // Only a leader that has computed the assignments notices that a topic was deployed.
+        let is_leader = self.members.keys().next().is_some_and(|leader| leader == previous_id);
+        let are_all_topics_assigned = || {
+            let assigned = self.members.values().filter_map(Member::list_assigned_topics);
+            let assigned = BTreeSet::from_iter(assigned.flatten());
+            let others = self.members.values().skip(1).map(|other| other.settings.list_topics());
+            (others.chain([topics.clone()]))
+                .all(|topics| topics.is_some_and(|topics| topics.is_subset(&assigned)))
+        };
+        self.phase == Phase::Stable
+            && settings.find_subscription(&self.protocol).is_some()
+            && previous_topics == topics
+            && (!is_leader || are_all_topics_assigned())
     }
 
     /// Returns the id of the static member that has `instance_id`.
@@ -464,6 +493,8 @@ mod tests {
 
     const SESSION_TIMEOUT: Duration = Duration::from_secs(10);
     const REBALANCE_TIMEOUT: Duration = Duration::from_secs(100);
+    /// Partition 0 of the topic `x`.
+    const ASSIGNMENT_OF_X: &[u8] = &[0, 0, 0, 0, 0, 1, 0, 1, b'x', 0, 0, 0, 1, 0, 0, 0, 0];
 
     fn create_settings(subscription: Bytes) -> MemberSettings {
         MemberSettings {
@@ -508,7 +539,7 @@ mod tests {
         let membership = &mut Membership::restore(GroupGeneration::default(), now);
         let (first_id, _) = join_instance(membership, b'x', 1);
         membership.poll(now);
-        let assignments = [(first_id.clone(), "partitions".into())].into();
+        let assignments = [(first_id.clone(), ASSIGNMENT_OF_X.into())].into();
         membership.sync_member(now, (&first_id, 1), assignments, oneshot::channel().0);
         assert!(membership.may_subscribe_to("x") && !membership.may_subscribe_to("y"));
         for random in [2, 3] {
@@ -517,7 +548,7 @@ mod tests {
             assert_eq!(response.generation_id, 1);
             assert_ne!(response.leader, response.member_id);
             *membership = Membership::restore(membership.unsaved_generation.take().unwrap(), now);
-            assert_eq!(membership.members[&id].assignment, "partitions");
+            assert_eq!(membership.members[&id].assignment, ASSIGNMENT_OF_X);
             assert_eq!(membership.record_heartbeat(now, &id, 1), Ok(()));
             let commit = membership.authorize_commit(now, &first_id, 1);
             assert_eq!(commit, Err(ResponseError::FencedInstanceId));
@@ -526,6 +557,34 @@ mod tests {
         assert_eq!(join_instance(membership, b'y', 5).1, None);
         membership.poll(now);
         assert_eq!((membership.generation_id, membership.members.len()), (2, 1));
+    }
+
+    /// Returns a stable group whose only member subscribes to `topic` and has `assignment`.
+    fn create_static_group(topic: u8, assignment: &'static [u8]) -> Membership {
+        let now = Instant::now();
+        let mut membership = Membership::restore(GroupGeneration::default(), now);
+        let (id, _) = join_instance(&mut membership, topic, 1);
+        membership.poll(now);
+        let assignments = [(id.clone(), assignment.into())].into();
+        membership.sync_member(now, (&id, 1), assignments, oneshot::channel().0);
+        membership
+    }
+
+    #[test]
+    fn a_static_member_with_another_topic_rebalances_at_a_new_coordinator() {
+        let generation = create_static_group(b'x', ASSIGNMENT_OF_X).unsaved_generation.unwrap();
+        let membership = &mut Membership::restore(generation, Instant::now());
+        assert_eq!(join_instance(membership, b'y', 2).1, None);
+        membership.poll(Instant::now());
+        assert_eq!(membership.generation_id, 2);
+    }
+
+    #[test]
+    fn the_replacement_of_a_static_leader_leads_while_a_topic_is_not_deployed() {
+        let membership = &mut create_static_group(b'x', &[0; 6]);
+        assert_eq!(join_instance(membership, b'x', 2).1, None);
+        membership.poll(Instant::now());
+        assert_eq!(membership.generation_id, 2);
     }
 
     /// Returns when a new coordinator evicts a member that only sends heartbeats.
