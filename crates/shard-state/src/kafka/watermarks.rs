@@ -119,12 +119,12 @@ impl Watermarks {
     ) -> OutputLocation {
         let tail = self.get_tail(app, outputs);
         let end = lineage.get_public_end(tail);
-        let first = lineage.get_public_sequence(outputs.first);
+        // Other applications' expiry must not raise the high watermark, which would look like a lag.
+        let first = lineage.get_public_sequence(outputs.first).min(end);
         let shard_tail = lineage.get_public_sequence(outputs.tail);
-        let high_watermark = end.max(first);
         let target = match target {
             OutputTarget::Earliest => Some(first),
-            OutputTarget::Latest => Some(high_watermark),
+            OutputTarget::Latest => Some(end),
             OutputTarget::Time(time) => Some(find_first_since(time).max(outputs.first))
                 .filter(|sequence| *sequence < tail)
                 .map(|sequence| lineage.get_public_sequence(sequence)),
@@ -142,7 +142,7 @@ impl Watermarks {
                 }
             }
         };
-        OutputLocation { first, high_watermark, target }
+        OutputLocation { first, high_watermark: end, target }
     }
 }
 
@@ -188,6 +188,23 @@ mod tests {
     }
 
     #[test]
+    fn the_expiry_of_other_applications_adds_no_lag() {
+        let (mut watermarks, lineage) = (Watermarks::default(), Lineage::default());
+        for (sequence, app) in (0..).zip([0, 0, 1, 1, 1]) {
+            watermarks.record_output(AppId(app), OutputSequence(sequence), None);
+        }
+        for first in (0..=5).map(OutputSequence) {
+            let shard = (GroupId(0), &lineage, OutputRange { first, tail: OutputSequence(5) });
+            let locate_target =
+                |target| watermarks.locate_outputs(shard, AppId(0), target, |_| first);
+            assert_eq!(locate_target(OutputTarget::Latest).target, Some(OutputSequence(2)));
+            let earliest = locate_target(OutputTarget::Earliest).target.unwrap();
+            assert_eq!(earliest, first.min(OutputSequence(2)));
+            assert!(locate_target(OutputTarget::Sequence(earliest)).target.is_some());
+        }
+    }
+
+    #[test]
     fn resolves_offsets_across_trimming_other_applications_and_a_rewind() {
         let (mut watermarks, mut lineage) = (Watermarks::default(), Lineage::default());
         for (sequence, app) in (0..).zip([0, 1, 1, 2, 1, 1]) {
@@ -201,8 +218,8 @@ mod tests {
             let location = watermarks.locate_outputs(shard, AppId(app), target, |_| outputs.first);
             (location.high_watermark.0, location.target.map(|sequence| sequence.0))
         };
-        assert_eq!(locate_offset(0, 0), (2, None));
-        assert_eq!(locate_offset(0, 1), (2, Some(1006)));
+        assert_eq!(locate_offset(0, 0), (1, None));
+        assert_eq!(locate_offset(0, 1), (1, Some(1006)));
         assert_eq!(locate_offset(2, 3), (4, Some(3)));
         assert_eq!(locate_offset(1, 9), (1006, Some(1004)));
         assert_eq!(locate_offset(1, 1007), (1006, None));
