@@ -12,10 +12,12 @@ besides the last 10. The client sends no new batch while an older one waits for 
 
 **Rejected.** Acknowledging any batch that is older than the history: that is the loss which the history prevents.
 
-**What remains.** A retry is still refused if four further pipelines each save five batches and are replaced while its first request is
-in flight. That takes five changes of leader within one `request.timeout.ms`.
+**Five changes of leader** within one `request.timeout.ms` still displaced a pinned batch, and no size of history excludes that. After a
+retriable error, however, the Java client sends nothing before it has retried its oldest pending batch. So while a history has more
+than 15 pinned batches, a pipeline starts at a new batch only if that is a retry on its connection (`ResumeError::HistoryFull`). Asking for
+that retry on every connection would make the pins needless, but costs every producer an error after each idle disconnection.
 
-**Cost.** A producer's entry is charged as 2,048 bytes instead of 896.
+**Cost.** A producer's entry is charged as 2,048 bytes instead of 896. From about its fifth connection in one epoch, each new connection
+costs a producer one retry backoff.
 
-**Tests.** `a_retry_is_acknowledged_after_many_batches_on_other_connections`, and the expected failure
-`a_retry_is_acknowledged_after_many_leader_changes`.
+**Tests.** `a_retry_is_acknowledged_after_many_batches_on_other_connections` and `a_retry_is_acknowledged_after_many_leader_changes`.

@@ -23,6 +23,13 @@ had lost its response under sequence 21, a call to the second gateway raised the
 had been refused under 21 before, so a shard could mark that batch and refuse its content later. That was not built: it covers only
 such histories, and refuses an equal record that is new.
 
+No fix exists for that. In one history, call A is saved under sequence 0 at one gateway and its response is lost. Call B takes
+sequence 1 for another gateway, and its request is lost. A's failure lowers the counter from 2 to 1, and A is retried under 1. In the
+other history, A's response arrives, and the application sends an equal record. The gateways receive the same bytes, and must save one
+record in the first and two in the second. A retriable error distinguishes nothing, because both clients resend the same batch. A final
+one would stop every awaited producer of equal records, which the manual permits. Naming one leader for all gateways does not help
+either: kafkajs locks each broker separately, so the calls overlap at any failover.
+
 **Cost.** A producer has an entry on every shard, charged as 896 bytes instead of 256. A resumption stops early dispatch for one entry.
 
 **Tests.** In `interface::kafka::repetitions`: `only_an_equal_batch_is_acknowledged_under_an_earlier_sequence`,

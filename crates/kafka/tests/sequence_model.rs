@@ -110,6 +110,7 @@ impl SequenceModel {
             epoch: self.batches[batch].0,
             id: self.build_batch_id(batch),
             is_oldest_pending: is_oldest || is_unchecked,
+            follows_refusal: false,
             created_at: NOW,
             allocated_at: Timestamp(0),
         };
@@ -216,7 +217,7 @@ impl SequenceModel {
             Err(ResumeError::PartlySaved { .. }) => {
                 self.omitted_rule == Some(OmittedRule::PartialSaveCheck)
             }
-            Err(ResumeError::StaleEpoch { .. }) => false,
+            Err(ResumeError::StaleEpoch { .. } | ResumeError::HistoryFull) => false,
         };
         state.refused.extend(is_definitive.then_some(batch));
         (state, Connection::Idle)

@@ -8,6 +8,8 @@
 //!
 //! Both clients retry from their oldest pending batch. So that batch is known once the connection
 //! receives sequence 0, or a sequence that it has already passed.
+//! aiokafka keeps its epoch instead, and continues after the refused batch's sequences. That gap is
+//! accepted once a retry shows that the producer does not renumber.
 //! A renumbering that this does not prevent is left to [`super::renumbering`].
 //! journal/kafka-producer-errors.md has the clients' rules.
 
@@ -28,8 +30,12 @@ use tailfold_protocol::{
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::{
-    PendingAppend, key_conflicts::build_late_conflict_error, parts::PartSender,
-    renumbering::EpochResults, segments::divide_batch, validation::InputBatch,
+    PendingAppend,
+    key_conflicts::build_late_conflict_error,
+    parts::{PartSender, has_history},
+    renumbering::EpochResults,
+    segments::divide_batch,
+    validation::InputBatch,
 };
 use crate::{
     access::Caller,
@@ -43,6 +49,12 @@ const MAX_RUN_COUNT: usize = 1024;
 /// Returns whether every client retries `code` without renumbering its batches.
 pub(super) fn is_retriable(code: ResponseError) -> bool {
     matches!(code, ResponseError::RequestTimedOut | ResponseError::UnknownTopicOrPartition)
+}
+
+/// Returns whether `code` refuses a batch for its records, and not for its sequences.
+fn is_content_error(code: ResponseError) -> bool {
+    use ResponseError::{InvalidRecord, MessageTooLarge, TopicAuthorizationFailed};
+    matches!(code, InvalidRecord | MessageTooLarge | TopicAuthorizationFailed)
 }
 
 fn build_predecessor_error() -> Refusal {
@@ -122,6 +134,8 @@ impl BatchRun {
                     epoch: self.epoch,
                     id: BatchId { first, end, checksum: segments[0].compute_checksum() },
                     is_oldest_pending: self.has_oldest_batch,
+                    follows_refusal: has_history(broker)
+                        && self.results.refused_end == Some((self.epoch, first)),
                     created_at: batch.get_max_timestamp(),
                     allocated_at: producer.get_allocation_time(),
                 };
@@ -250,6 +264,8 @@ impl IdempotentProducers {
         run.refused_sequence = is_refused.then_some(sequence.first_sequence as u64);
         if is_refused && self.are_other_runs_settled(producer_epoch).await {
             self.refused_epoch = Some(producer_epoch);
+            run.results.refused_end = is_content_error(refusal.code)
+                .then_some((run.epoch, run.next_sequence % WIRE_SEQUENCE_MODULUS));
             return refusal;
         }
         let message = format!("earlier batches may lack an acknowledgement; then {refusal}");

@@ -61,7 +61,9 @@ fn convert_resume_error(error: ResumeError) -> Refusal {
         ResumeError::Gap { .. } | ResumeError::SequenceReused => {
             ResponseError::OutOfOrderSequenceNumber
         }
-        ResumeError::PartlySaved { .. } => ResponseError::RequestTimedOut,
+        ResumeError::PartlySaved { .. } | ResumeError::HistoryFull => {
+            ResponseError::RequestTimedOut
+        }
     };
     Refusal::new(code, error)
 }
@@ -80,7 +82,7 @@ async fn collect_reports(
     try_join_all(reports).await.map_err(convert_shard_error)
 }
 
-fn has_history(broker: &Broker) -> bool {
+pub(super) fn has_history(broker: &Broker) -> bool {
     broker.client.get_cluster_map().active_version >= FormatVersion::V4
 }
 

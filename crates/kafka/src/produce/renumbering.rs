@@ -24,6 +24,8 @@ pub(super) struct EpochResults {
     acknowledged_ends: BTreeMap<i16, u64>,
     /// The first epoch in which a batch repeated a record.
     repeating_epoch: Option<i16>,
+    /// The epoch and the end, as a wire sequence, of the last batch whose content was refused.
+    pub refused_end: Option<(i16, u64)>,
 }
 
 impl EpochResults {

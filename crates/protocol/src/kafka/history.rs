@@ -13,6 +13,9 @@ const MAX_IN_FLIGHT_BATCH_COUNT: usize = 5;
 const RECENT_BATCH_COUNT: usize = 2 * MAX_IN_FLIGHT_BATCH_COUNT;
 /// The recent batches, and before them the pinned batches of at least four pipelines.
 const MAX_SAVED_BATCH_COUNT: usize = RECENT_BATCH_COUNT + 4 * MAX_IN_FLIGHT_BATCH_COUNT;
+/// Leaves room for the batches that a producer sends behind a retry whose response is lost again.
+const MAX_PINNED_BATCH_COUNT: usize =
+    MAX_SAVED_BATCH_COUNT - RECENT_BATCH_COUNT - MAX_IN_FLIGHT_BATCH_COUNT;
 
 /// What a part adds to the [`BatchHistory`].
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -55,6 +58,11 @@ pub struct BatchHistory {
 impl BatchHistory {
     pub fn list_batches(&self) -> &[SavedBatch] {
         &self.batches
+    }
+
+    /// Returns whether further batches can displace a pinned one.
+    pub(super) fn is_full(&self) -> bool {
+        self.batches.iter().filter(|saved| saved.is_pinned).count() > MAX_PINNED_BATCH_COUNT
     }
 
     pub fn find_batch(&mut self, epoch: i16, id: BatchId) -> Option<&mut SavedBatch> {

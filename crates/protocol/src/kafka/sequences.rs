@@ -14,8 +14,8 @@
 //! - A batch is acknowledged only after all earlier batches of its epoch are saved, because clients
 //!   take an acknowledgement to cover those too.
 //! - A part with evidence is a duplicate only if the shard's [`BatchHistory`] has its batch.
-//! - The first two invariants exclude the records below `start`, whose state has expired. No batch
-//!   below `start` is saved or acknowledged.
+//! - The first two invariants exclude the records below `start`, whose state has expired or whose
+//!   batch was refused. No batch below `start` is saved or acknowledged.
 
 use std::{collections::BTreeMap, time::Duration};
 
@@ -58,7 +58,7 @@ pub struct PartHeader {
     /// The `end` of the pipeline's previous batch with a part for this shard, or 0.
     pub predecessor_end: u64,
     pub complete_end: u64,
-    /// The sequence at which the stream continued after its state had expired, or 0.
+    /// The sequence at which the stream continued after an expiry or a refused batch, or 0.
     #[serde(default, with = "since_v3")]
     pub start: u64,
     /// The latest `expired_through` of the reports from which the pipeline started.
@@ -182,6 +182,8 @@ pub struct FirstBatch {
     pub id: BatchId,
     /// Whether the producer is known to await no result for an earlier batch.
     pub is_oldest_pending: bool,
+    /// Whether the preceding batch has received a definitive error for its content.
+    pub follows_refusal: bool,
     /// The greatest timestamp of its records.
     pub created_at: Timestamp,
     /// The time at which the producer received its id.
@@ -206,6 +208,10 @@ pub enum ResumeError {
     /// The producer must not renumber the batch, so it must not receive a definitive error.
     #[error("the batch may be partly saved, and {missing_count} earlier records are not yet saved")]
     PartlySaved { missing_count: u64 },
+    /// The batch could displace one that the producer has yet to retry from a shard's history. A
+    /// producer retries its oldest pending batch first, so this ends with the retry.
+    #[error("earlier batches may lack an acknowledgement on another connection")]
+    HistoryFull,
 }
 
 /// Numbers the consecutive batches that one connection sends.
@@ -228,7 +234,7 @@ pub struct Pipeline {
 impl Pipeline {
     /// Starts before `first_batch`. `reports` has one item for each shard.
     pub fn resume(first_batch: &FirstBatch, reports: &[StreamReport]) -> Result<Self, ResumeError> {
-        let FirstBatch { epoch, id: batch, is_oldest_pending, created_at, allocated_at } =
+        let FirstBatch { epoch, id: batch, is_oldest_pending, created_at, allocated_at, .. } =
             *first_batch;
         let states =
             reports.iter().map(|report| &report.state).filter(|state| state.epoch >= epoch);
@@ -246,6 +252,7 @@ impl Pipeline {
         let is_sealed = states.clone().any(|state| state.is_sealed);
         let first = unwrap_sequence(batch.first, saved_end);
         let batch = BatchId { first, end: first + (batch.end - batch.first), ..batch };
+        let is_history_full = states.clone().any(|state| state.history.is_full());
         let parts = states.flat_map(|state| &state.parts);
         if parts.clone().any(|(saved, _)| saved.conflicts_with(&batch)) {
             return Err(ResumeError::SequenceReused);
@@ -259,14 +266,17 @@ impl Pipeline {
         let missing_count = first.saturating_sub(complete_end + saved_count);
         let may_have_expired =
             find_removal(allocated_at, reports, |report| report.expired_through).is_some();
+        let may_skip = is_oldest_pending && (may_have_expired || first_batch.follows_refusal);
         if missing_count > 0 || is_sealed {
             if saved_end > first {
                 return Err(ResumeError::PartlySaved { missing_count });
-            } else if is_sealed || !(may_have_expired && is_oldest_pending) {
+            } else if is_sealed || !may_skip {
                 return Err(ResumeError::Gap { missing_count });
             }
             // The producer has the results of all earlier batches, so no acknowledgement covers them.
             start = first;
+        } else if is_history_full && !is_oldest_pending && first >= saved_end {
+            return Err(ResumeError::HistoryFull);
         }
         Ok(Self {
             epoch,
@@ -376,6 +386,7 @@ mod tests {
             epoch: 0,
             id: BatchId { first, end: first + 4, checksum: 0 },
             is_oldest_pending: true,
+            follows_refusal: false,
             created_at: Timestamp(11 * HOUR_US),
             allocated_at: Timestamp(0),
         }

@@ -7,7 +7,9 @@ use kafka_protocol::{
 use tailfold_bench::kafka_client::build_produce_request;
 use tailfold_kafka::records::{BatchWriter, IDEMPOTENCY_KEY_HEADER, ProducerSequence};
 
-use super::support::{KEY_COUNT, Peer, assert_input_count, build_batch, parse_code};
+use super::support::{
+    KEY_COUNT, Peer, assert_input_count, build_batch, build_keyed_batch, parse_code,
+};
 use crate::interface::fixture::Fixture;
 
 const TIMESTAMP_MS: i64 = 1_700_000_000_000;
@@ -81,25 +83,37 @@ async fn a_retry_is_acknowledged_after_many_batches_on_other_connections() {
     assert_input_count(&fixture, 52).await;
 }
 
+/// The Java client sends new batches to each new leader while its first five are unanswered. After
+/// a retriable error, it sends no batch before it has retried those.
 #[tokio::test(flavor = "multi_thread")]
-#[should_panic(expected = "the retry is refused")]
 async fn a_retry_is_acknowledged_after_many_leader_changes() {
+    const BATCH_COUNT: usize = 60;
     let fixture = Fixture::start().await;
     let get_sequence = Peer::connect(&fixture).await.create_producer().await;
     let encode_batch = |index| build_batch("saved").finish_batch(get_sequence(0, index));
-    for first_index in (0..35).step_by(5) {
+    let mut unanswered = 0..5;
+    for first_index in (0..BATCH_COUNT).step_by(5) {
         let peer = &mut Peer::connect(&fixture).await;
         for index in first_index..first_index + 5 {
-            assert_eq!(deliver_batch(peer, encode_batch(index)).await, Ok(()));
+            let mut result = peer.produce_batch("echo", encode_batch(index)).await;
+            if result == Err(RequestTimedOut) {
+                for index in unanswered.by_ref() {
+                    assert_eq!(peer.produce_batch("echo", encode_batch(index)).await, Ok(()));
+                }
+                result = deliver_batch(peer, encode_batch(index)).await;
+            }
+            assert_eq!(result, Ok(()), "index={index}");
         }
     }
-    let result = deliver_batch(&mut Peer::connect(&fixture).await, encode_batch(0)).await;
-    assert_eq!(result, Ok(()), "the retry is refused");
+    let peer = &mut Peer::connect(&fixture).await;
+    for index in unanswered {
+        assert_eq!(deliver_batch(peer, encode_batch(index)).await, Ok(()), "the retry is refused");
+    }
+    assert_input_count(&fixture, BATCH_COUNT).await;
 }
 
 /// aiokafka continues with the next sequence after `INVALID_RECORD`, instead of raising its epoch.
 #[tokio::test(flavor = "multi_thread")]
-#[should_panic(expected = "the batch after the conflict is refused")]
 async fn a_producer_that_keeps_its_epoch_continues_after_a_key_conflict() {
     let fixture = Fixture::start().await;
     let peer = &mut Peer::connect(&fixture).await;
@@ -110,8 +124,31 @@ async fn a_producer_that_keeps_its_epoch_continues_after_a_key_conflict() {
     };
     assert_eq!(deliver_batch(peer, encode_batch("a", "p0", 0)).await, Ok(()));
     assert_eq!(deliver_batch(peer, encode_batch("b", "p0", 1)).await, Err(InvalidRecord));
-    let result = deliver_batch(peer, encode_batch("c", "p1", 2)).await;
+    assert_eq!(deliver_batch(peer, encode_batch("b", "", 2)).await, Err(InvalidRecord));
+    // Other clients can have this batch in flight, and then renumber it.
+    assert_eq!(peer.produce_batch("echo", encode_batch("c", "p1", 3)).await, Err(RequestTimedOut));
+    assert_input_count(&fixture, 1).await;
+    let result = deliver_batch(peer, encode_batch("c", "p1", 3)).await;
     assert_eq!(result, Ok(()), "the batch after the conflict is refused");
+
+    let peer = &mut Peer::connect(&fixture).await;
+    assert_eq!(deliver_batch(peer, encode_batch("d", "p2", 4)).await, Ok(()));
+    assert!(deliver_batch(peer, encode_batch("e", "p3", 1)).await.is_err());
+    assert_input_count(&fixture, 3).await;
+}
+
+/// Only the connection that has refused a batch knows that its sequences are unused.
+#[tokio::test(flavor = "multi_thread")]
+#[should_panic(expected = "the batch after the invalid one is refused")]
+async fn a_producer_that_keeps_its_epoch_continues_on_another_connection() {
+    let fixture = Fixture::start().await;
+    let peer = &mut Peer::connect(&fixture).await;
+    let get_sequence = peer.create_producer().await;
+    let invalid = build_keyed_batch("a", Some("")).finish_batch(get_sequence(0, 0));
+    assert_eq!(deliver_batch(peer, invalid).await, Err(InvalidRecord));
+    let valid = build_batch("b").finish_batch(get_sequence(0, 1));
+    let result = deliver_batch(&mut Peer::connect(&fixture).await, valid).await;
+    assert_eq!(result, Ok(()), "the batch after the invalid one is refused");
 }
 
 #[tokio::test(flavor = "multi_thread")]
