@@ -17,9 +17,16 @@ const MAX_SMALL_SNAPSHOT_BYTES: usize = 64 << 10;
 /// Bounds the chunks that are sent and not yet committed.
 const WINDOW_BYTES: usize = 512 << 10;
 const BULK_BYTES_PER_MICROSECOND: usize = 64;
+/// The typical time from the send of a manifest to its commit.
+const COMMIT_DURATION: Duration = Duration::from_millis(10);
 /// No further snapshot of a class begins while that many of its bytes are queued.
 const MAX_QUEUED_SMALL_BYTES: usize = 4 << 20;
 const MAX_QUEUED_LARGE_BYTES: usize = 32 << 20;
+
+/// Returns how long a snapshot of `size_bytes` takes to commit if no other is queued.
+pub fn estimate_upload_duration(size_bytes: usize) -> Duration {
+    COMMIT_DURATION + Duration::from_micros((size_bytes / BULK_BYTES_PER_MICROSECOND) as u64)
+}
 
 struct Upload {
     workload: WorkloadIndex,
@@ -132,6 +139,11 @@ pub struct Uploader(BTreeMap<AppId, ApplicationUploads>);
 impl Uploader {
     pub fn has_capacity(&self, app: AppId, is_small: bool) -> bool {
         self.0.get(&app).is_none_or(|uploads| uploads.has_capacity(is_small))
+    }
+
+    pub fn has_upload(&self, app: AppId, workload: WorkloadIndex) -> bool {
+        let queues = self.0.get(&app).into_iter().flat_map(|all| [&all.small, &all.large]);
+        queues.flat_map(|queue| &queue.uploads).any(|upload| upload.workload == workload)
     }
 
     pub fn push_snapshot(

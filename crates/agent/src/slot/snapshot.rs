@@ -2,8 +2,11 @@
 //!
 //! The owner declares a snapshot point in a step. The agent that takes snapshots, which is the
 //! standby if there is one, captures that position and uploads it once it is committed.
+//!
+//! The shard accepts a position that no step declares only while it is the workload's position. A
+//! snapshot that missed its point therefore waits for the next one, or until the workload is idle.
 
-use tailfold_protocol::{agent::Notice, machine::JobClass, step::Position};
+use tailfold_protocol::{InputOffset, agent::Notice, machine::JobClass, step::Position};
 use tailfold_runtime::{CapturedSnapshot, EncodedSnapshot};
 
 use super::{InstanceState, Slot, WakeCondition};
@@ -12,6 +15,7 @@ use crate::{
     instance::WorkloadInstance,
     schedule::SnapshotSchedule,
     shard::Scope,
+    uploader::estimate_upload_duration,
 };
 
 /// The memory that one quantum of a capture scans.
@@ -21,6 +25,8 @@ const CAPTURED_BYTES_PER_NS: u64 = 4;
 const ENCODING_NS_PER_BYTE: u64 = 6;
 /// The snapshot of a larger memory is encoded in a job.
 const MAX_INLINE_ENCODE_BYTES: usize = 256 << 10;
+/// A deferred snapshot needs no snapshot point after an idle time of this many uploads.
+const IDLE_UPLOAD_COUNT: u32 = 4;
 
 #[derive(Default)]
 pub(super) struct SnapshotState {
@@ -33,6 +39,8 @@ pub(super) struct SnapshotState {
     /// Waits for the commit of its position.
     pub captured: Option<Box<CapturedSnapshot>>,
     is_encoding: bool,
+    /// The offset of the last capture, if no step declares it and no input has followed it.
+    undeclared_offset: Option<InputOffset>,
 }
 
 fn is_small(instance: &WorkloadInstance) -> bool {
@@ -63,14 +71,26 @@ impl Slot {
         let seed = scope.host.seed ^ u64::from(self.index.0);
         instance.schedule.update_threshold(seed, || instance.workload.estimate_snapshot_duration());
         let is_current = point == self.committed && offset == self.input_tail;
-        let is_due = if role.is_owner {
+        let is_busy = instance.is_capturing || state.captured.is_some() || state.is_encoding;
+        // The shard refuses the snapshot that this input has overtaken.
+        if state.undeclared_offset.take_if(|captured| *captured < offset).is_some() {
+            state.is_deferred |= is_busy || scope.uploader.has_upload(self.app, self.index);
+        }
+        let has_been_idle = || {
+            let upload_duration =
+                estimate_upload_duration(instance.workload.estimate_resident_bytes());
+            is_current && scope.now >= self.used_at + upload_duration * IDLE_UPLOAD_COUNT
+        };
+        let (is_due, is_declared) = if role.is_owner {
             if !self.has_requested_standby && instance.schedule.is_slow_to_restore(config) {
                 self.has_requested_standby = true;
                 scope.port.push_notice(Notice::StandbyNeeded(self.index));
             }
             let is_unsent = point > self.sent.max(self.committed);
             state.is_deferred |= instance.schedule.is_due(config, offset);
-            (state.is_deferred || state.is_requested) && (is_unsent || is_current)
+            let is_due = (state.is_requested && (is_unsent || is_current))
+                || (state.is_deferred && (is_unsent || has_been_idle()));
+            (is_due, is_unsent)
         } else {
             state.is_requested = false;
             let reached_count =
@@ -78,19 +98,19 @@ impl Slot {
             let mut reached = state.targets.drain(..reached_count);
             let is_at_target = reached.any(|target| target.next_input_offset == offset);
             state.is_deferred = role.takes_snapshots && (state.is_deferred || reached_count > 0);
-            is_at_target || (state.is_deferred && is_current)
+            (is_at_target || (state.is_deferred && has_been_idle()), is_at_target)
         };
         if !is_due || point.timer_count > 0 {
             return;
         }
         // A standby cannot capture a position that no step declares.
         if role.takes_snapshots || (role.is_owner && offset == self.committed.offset) {
-            let is_busy = instance.is_capturing || state.captured.is_some() || state.is_encoding;
             if is_busy || !scope.uploader.has_capacity(self.app, is_small(instance)) {
                 return;
             }
             instance.workload.begin_snapshot();
             instance.is_capturing = true;
+            state.undeclared_offset = (!is_declared).then_some(offset);
         }
         instance.results.mark_snapshot_point();
         instance.schedule = SnapshotSchedule::new(offset);
@@ -111,7 +131,7 @@ impl Slot {
             };
             (self.snapshot.captured, instance.is_capturing) = (Some(captured), false);
         }
-        // No event tells an idle workload that the uploader has capacity again.
+        // No event tells a workload that it has been idle, or that the uploader has capacity again.
         let is_idle = self.committed.offset >= self.input_tail;
         let condition = match self.snapshot.is_deferred && is_idle {
             true => WakeCondition::Retry,

@@ -115,3 +115,22 @@ fn a_standby_follows_a_series_of_timers() {
     };
     assert!(position.get_point() > info.position.next_input_offset.into(), "{position:?}");
 }
+
+#[test]
+fn snapshots_advance_under_a_steady_load_that_fills_the_uploader() {
+    let takeover_policy = TakeoverPolicy::StandbysForAll;
+    let config = AgentConfig { max_snapshot_interval_inputs: 10, ..AgentConfig::default() };
+    let mut cluster =
+        Cluster::start(2, DispatchConfig { takeover_policy, ..Default::default() }, config);
+    cluster.append_inputs((0..24).map(|_| (KEY.into(), InputKind::FillMemory)));
+    cluster.finish_outputs();
+    // A snapshot of 12 MiB is due every 100 ms, and its upload takes twice as long.
+    let mut snapshot_offsets = std::collections::BTreeSet::new();
+    for index in 0..400 {
+        cluster.append_inputs([(KEY.into(), InputKind::Plain)]);
+        cluster.run_idle(8);
+        let info = cluster.describe_workload(KEY);
+        snapshot_offsets.extend((index >= 200).then_some(info.snapshot_offset));
+    }
+    assert!(snapshot_offsets.len() >= 8, "{snapshot_offsets:?}");
+}
