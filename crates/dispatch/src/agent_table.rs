@@ -151,6 +151,22 @@ impl AgentTable {
             .map(|(index, _)| index)
     }
 
+    /// Returns a responsive agent that is not in `excluded`. Successive attempts cycle through all.
+    pub fn select_other_agent(
+        &self,
+        workload: WorkloadIndex,
+        excluded: [Option<LinkIndex>; 2],
+        attempt: usize,
+    ) -> Option<LinkIndex> {
+        let mut others: Vec<_> = (self.enumerate_links())
+            .filter(|(index, link)| {
+                !excluded.contains(&Some(*index)) && link.status.is_responsive()
+            })
+            .collect();
+        others.sort_by_key(|(_, link)| compute_score(self.shard, workload, link.node));
+        Some(others[attempt.checked_rem(others.len())?].0)
+    }
+
     pub fn enumerate_links(&self) -> impl Iterator<Item = (LinkIndex, &Link)> {
         (0..).zip(&self.links)
     }

@@ -1,6 +1,7 @@
 //! Counts each application's inputs that wait for the agents, and derives its credit for more.
 //!
-//! Messages take none of that credit, so they delay no producer. Their senders wait for them.
+//! Messages take none of that credit, so they delay no producer. Their senders wait for them, and
+//! a held sender takes none either, because it waits for a receiver and not for the agents.
 
 use tailfold_protocol::AppId;
 
@@ -15,13 +16,14 @@ const MAX_SATURATED_BACKLOG_COUNT: u64 = 6144;
 /// An application's waiting inputs in the workloads that are neither paused nor stalled.
 #[derive(Clone, Copy, Default)]
 pub struct Backlog {
+    /// The inputs that take credit: neither messages, nor those of held workloads.
     input_count: u64,
     /// The inputs that are known to be messages.
     pub message_count: u64,
     /// These two count up to `MAX_BACKLOG_PER_WORKLOAD` for each workload.
     capped_input_count: u64,
     pub capped_message_count: u64,
-    /// The workloads that were idle before a timer's input, and have not processed it.
+    /// The workloads that were idle before a timer's input, have not processed it and are not held.
     pub woken_count: u64,
     /// The size of the recent inputs, which halves at each tick.
     recent_bytes: u64,
@@ -37,12 +39,16 @@ impl Backlog {
         if route.is_stalled {
             return;
         }
+        let count_inputs = |limit: u32| match route.is_held {
+            true => 0,
+            false => route.backlog_count.min(limit) - route.message_count.min(limit),
+        };
         for (total, count) in [
-            (&mut self.input_count, route.backlog_count),
+            (&mut self.input_count, count_inputs(u32::MAX)),
             (&mut self.message_count, route.message_count),
-            (&mut self.capped_input_count, route.backlog_count.min(MAX_BACKLOG_PER_WORKLOAD)),
+            (&mut self.capped_input_count, count_inputs(MAX_BACKLOG_PER_WORKLOAD)),
             (&mut self.capped_message_count, route.message_count.min(MAX_BACKLOG_PER_WORKLOAD)),
-            (&mut self.woken_count, route.is_woken.into()),
+            (&mut self.woken_count, (route.is_woken && !route.is_held).into()),
         ] {
             *total = combine(*total, count.into());
         }
@@ -69,7 +75,7 @@ impl Backlogs {
         &mut self.backlogs[app.0 as usize]
     }
 
-    /// Applies a change of the route's counts, or of `is_woken` or `is_stalled`.
+    /// Applies a change of the route's counts, or of `is_woken`, `is_held` or `is_stalled`.
     #[inline]
     pub fn update_route(&mut self, app: AppId, route: &mut Route, update: impl FnOnce(&mut Route)) {
         let backlog = self.get_backlog_mut(app);
@@ -100,11 +106,9 @@ impl Backlogs {
             let credit = if has_full_window && backlog.recent_bytes >= max_bytes / 2 {
                 0
             } else if is_saturated {
-                MAX_SATURATED_BACKLOG_COUNT
-                    .saturating_sub(backlog.input_count - backlog.message_count)
+                MAX_SATURATED_BACKLOG_COUNT.saturating_sub(backlog.input_count)
             } else {
-                MAX_BACKLOG_COUNT
-                    .saturating_sub(backlog.capped_input_count - backlog.capped_message_count)
+                MAX_BACKLOG_COUNT.saturating_sub(backlog.capped_input_count)
             };
             backlog.credit = has_agent.then_some(credit);
             self.has_backpressure |= is_saturated || backlog.credit == Some(0);

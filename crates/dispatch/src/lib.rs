@@ -353,10 +353,10 @@ impl Dispatcher {
 
     /// A held workload has no owner, because the shard would not propose its next step.
     pub fn set_held(&mut self, state: &ShardState, index: WorkloadIndex, is_held: bool) {
-        let Router { agent_table, routes, .. } = &mut self.router;
-        let route = routes.get_route(agent_table, index);
-        route.is_held = is_held;
-        route.reconcile(agent_table, index, &state.workloads[index]);
+        let Router { agent_table, routes, backlogs, .. } = &mut self.router;
+        let (route, workload) = (routes.get_route(agent_table, index), &state.workloads[index]);
+        backlogs.update_route(workload.app, route, |route| route.is_held = is_held);
+        route.reconcile(agent_table, index, workload);
     }
 
     pub fn get_backlog(&self, app: AppId) -> Backlog {

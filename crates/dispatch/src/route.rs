@@ -59,6 +59,8 @@ pub(crate) struct Route {
     pub is_slow_to_restore: bool,
     /// Whether inputs have waited for long although the owner responds.
     pub is_stalled: bool,
+    /// While `is_stalled`, the number of agents that were tried as a third owner.
+    pub third_owner_count: u8,
     /// Whether the next step lacks credit.
     pub is_held: bool,
     pub is_watched: bool,
@@ -241,8 +243,13 @@ impl Route {
                 Some((_, role)) => role.is_owner |= is_owner,
                 None => plan.push((link, AssignmentRole { is_owner, takes_snapshots: false })),
             };
-        if let Some(feed) = interim {
-            add_role(feed.link, true);
+        let third_owner = (self.third_owner_count.checked_sub(1))
+            .filter(|_| self.is_stalled)
+            .and_then(|attempt| {
+                agent_table.select_other_agent(index, [Some(intended), successor], attempt.into())
+            });
+        if let Some(link) = third_owner.or(interim.map(|feed| feed.link)) {
+            add_role(link, true);
         }
         add_role(intended, intended_owns);
         if let Some(successor) = successor {

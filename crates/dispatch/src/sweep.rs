@@ -12,7 +12,8 @@ use crate::{health::Status, router::Router};
 
 const ROUTES_PER_SLICE: usize = 4096;
 const SLICE_INTERVAL: Duration = Duration::from_millis(1);
-/// A workload gets a second owner when its inputs have waited for this long.
+/// A workload gets a second owner when its inputs have waited for this long. It gets a third after
+/// as long again, which other agents replace at doubling intervals.
 const STALL_TICK_COUNT: u32 = 8;
 const MAX_STALL_HEDGES_PER_SWEEP: u32 = 16;
 /// A workload without progress for this long leaves an agent without a handover.
@@ -132,14 +133,14 @@ impl Sweeper {
                 true
             }
         });
+        let third_owner_count = if route.is_stalled { route.third_owner_count } else { 0 };
         if route.table_version != agent_table.version && (is_needed || is_leaving) {
             route.reconcile(agent_table, index, workload);
             if !route.is_stalled {
                 route.progress_tick = *tick;
             }
         } else if route.backlog_count > 0
-            && idle_tick_count >= STALL_TICK_COUNT
-            && !route.is_stalled
+            && idle_tick_count.unbounded_shr(third_owner_count.into()) >= STALL_TICK_COUNT
             && self.hedge_budget > 0
             && !route.feeds.iter().any(|feed| {
                 let busy_tick =
@@ -149,10 +150,14 @@ impl Sweeper {
             })
         {
             self.hedge_budget -= 1;
-            backlogs.update_route(workload.app, route, |route| route.is_stalled = true);
-            for feed in &mut route.feeds {
-                feed.is_ready = false;
-                feed.push_assignment(agent_table, index, workload, route.routed_tail);
+            route.third_owner_count = third_owner_count + u8::from(route.is_stalled);
+            route.progress_tick = *tick;
+            if !route.is_stalled {
+                backlogs.update_route(workload.app, route, |route| route.is_stalled = true);
+                for feed in &mut route.feeds {
+                    feed.is_ready = false;
+                    feed.push_assignment(agent_table, index, workload, route.routed_tail);
+                }
             }
             route.reconcile(agent_table, index, workload);
         }

@@ -80,16 +80,30 @@ impl Shares {
         }
         let (class, tenant) = (tenant.class, state.tenants.entry(tenant).or_default());
         let delay = tenant.busy_until.duration_since(now + BURST_DURATION);
-        let cost = tenant.rate.map_or(0, |(factor, token_count)| {
-            size.cost.div_ceil(factor).max(size.get_disk_cost(class)) * token_count
-        });
-        let duration = Duration::from_micros((cost * 1_000_000).div_ceil(self.min_cost_per_second));
+        let duration = self.compute_duration(class, tenant, size);
         tenant.busy_until = tenant.busy_until.max(now) + duration;
         tenant.load += size.cost;
         if !delay.is_zero() {
             tenant.reported_until = now + THROTTLE_REPORT_DURATION;
         }
         now + delay
+    }
+
+    /// Returns the reservation of work that was discarded.
+    pub fn refund_work(&self, tenant: Tenant, size: WorkSize) {
+        if let Some(state) = self.state.lock().tenants.get_mut(&tenant) {
+            let duration_us = self.compute_duration(tenant.class, state, size).as_micros() as u64;
+            state.busy_until = MonotonicTime(state.busy_until.0.saturating_sub(duration_us));
+            state.load = state.load.saturating_sub(size.cost);
+        }
+    }
+
+    /// Returns how long `size` takes at the tenant's rate.
+    fn compute_duration(&self, class: WorkClass, tenant: &TenantState, size: WorkSize) -> Duration {
+        let cost = tenant.rate.map_or(0, |(factor, token_count)| {
+            size.cost.div_ceil(factor).max(size.get_disk_cost(class)) * token_count
+        });
+        Duration::from_micros((cost * 1_000_000).div_ceil(self.min_cost_per_second))
     }
 
     /// Delays the tenant's later work if a read returned more than was `reserved` for it.

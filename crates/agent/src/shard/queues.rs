@@ -62,7 +62,9 @@ impl ApplicationQueues {
         !self.get_queue(condition).is_empty()
             && match condition {
                 WakeCondition::Fetch => scope.fetcher.has_capacity(app, priority),
-                WakeCondition::ResultSpace => scope.usage.get(app).has_result_space(false),
+                WakeCondition::ResultSpace | WakeCondition::ResendSpace => {
+                    scope.usage.get(app).has_result_space(false)
+                }
                 WakeCondition::RestoreMemory => memory.can_begin_restore(app, priority),
                 WakeCondition::InstanceMemory => memory.can_create_instance(app, priority),
                 WakeCondition::Retry => self.due_retry_count > 0,
@@ -214,6 +216,7 @@ impl Queues {
     pub fn list_throttles(&self) -> impl Iterator<Item = (AppId, ThrottledResource)> {
         let resources = [
             (WakeCondition::ResultSpace, ThrottledResource::Steps),
+            (WakeCondition::ResendSpace, ThrottledResource::Steps),
             (WakeCondition::RestoreMemory, ThrottledResource::Memory),
             (WakeCondition::InstanceMemory, ThrottledResource::Memory),
         ];

@@ -30,7 +30,8 @@ impl Slot {
         }
         self.next_boundary_offset = InputOffset(0);
         (self.snapshot.captured, self.snapshot.is_deferred) = (None, false);
-        (self.has_committed, self.is_next_input_long) = (false, false);
+        (self.has_committed, self.is_next_input_long, self.is_awaiting_resend) =
+            (false, false, false);
     }
 
     /// Frees the instance and the buffers. An assignment remains.
@@ -68,12 +69,17 @@ impl Slot {
     pub(super) fn account_bytes(&mut self, scope: &mut Scope<'_>) {
         let mut restore_bytes = 0;
         let (instance_bytes, result_bytes) = match &self.instance {
-            InstanceState::Present(instance) => (
-                INSTANCE_OVERHEAD_BYTES
+            InstanceState::Present(instance) => {
+                let instance_bytes = INSTANCE_OVERHEAD_BYTES
                     + instance.workload.estimate_resident_bytes()
-                    + instance.workload.get_timers().get_count() * TIMER_BYTES,
-                instance.results.get_size_bytes() * usize::from(self.is_owner()),
-            ),
+                    + instance.workload.get_timers().get_count() * TIMER_BYTES;
+                let result_bytes = instance.results.get_size_bytes();
+                // Results that are not being sent are a cache, like the instance.
+                match self.can_send_results() {
+                    true => (instance_bytes, result_bytes),
+                    false => (instance_bytes + result_bytes, 0),
+                }
+            }
             // A job cannot trim the results, whose committed part must not hold back other slots.
             InstanceState::InJob { .. } => {
                 (self.footprint.instance_bytes + self.footprint.restore_bytes, 0)

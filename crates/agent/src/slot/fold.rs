@@ -48,10 +48,10 @@ impl Slot {
             Priority::Live => self.record_live_work(),
             Priority::Bulk => self.record_bulk_work(input.offset),
         }
-        let (is_owner, gas_allowance) = (self.is_owner(), self.get_inline_gas(scope));
+        let (can_send, gas_allowance) = (self.can_send_results(), self.get_inline_gas(scope));
         // Each iteration runs a timer that precedes the input, or the input.
         while let InstanceState::Present(instance) = &mut self.instance
-            && is_owner
+            && can_send
             && input.offset == instance.get_offset()
             && input.offset < self.next_boundary_offset
             && self.inline_ns < INLINE_QUANTUM_NS
@@ -124,6 +124,7 @@ impl Slot {
             InstanceState::Present(instance) => {
                 instance.is_capturing
                     || self.snapshot.is_deferred
+                    || self.is_awaiting_resend
                     || self.queries.is_some()
                     || instance.get_offset() < self.input_tail
             }
@@ -147,6 +148,14 @@ impl Slot {
         let InstanceState::Present(instance) = &mut self.instance else {
             return WakeCondition::Event;
         };
+        if self.is_awaiting_resend {
+            if instance.get_point() > self.committed
+                && !scope.usage.get(self.app).has_result_space(self.has_cheap_inputs)
+            {
+                return WakeCondition::ResendSpace;
+            }
+            self.is_awaiting_resend = false;
+        }
         let Position { next_input_offset: offset, deployment, .. } =
             instance.workload.get_position();
         let upcoming = &self.boundaries

@@ -85,6 +85,9 @@ pub struct Slot {
     /// Whether a step was refused while later ones are in flight. Sending resumes after the last
     /// of them, so that a resend never duplicates a step that can still commit.
     is_awaiting_verdicts: bool,
+    /// Whether results from an earlier assignment wait for space among the application's uncommitted
+    /// results. Until then they are not sent, and the instance folds nothing.
+    is_awaiting_resend: bool,
     is_ready_notice_due: bool,
     has_requested_standby: bool,
     /// Whether the last folded inputs were within the event loop's allowance.
@@ -147,6 +150,7 @@ impl Slot {
             committed: FoldPoint::default(),
             sent: FoldPoint::default(),
             is_awaiting_verdicts: false,
+            is_awaiting_resend: false,
             is_ready_notice_due: false,
             has_requested_standby: false,
             next_boundary_offset: InputOffset(0),
@@ -180,6 +184,11 @@ impl Slot {
     #[inline]
     pub fn is_owner(&self) -> bool {
         self.role.is_some_and(|role| role.is_owner)
+    }
+
+    #[inline]
+    fn can_send_results(&self) -> bool {
+        self.is_owner() && !self.is_awaiting_resend
     }
 
     #[inline]
@@ -217,6 +226,13 @@ impl Slot {
             self.priority = Priority::Live;
         }
         (self.app, self.initial_deployment) = (assignment.app, assignment.initial_deployment);
+        let has_results = match &self.instance {
+            InstanceState::Present(instance) => instance.get_point() > point,
+            InstanceState::InJob { .. } => true,
+            InstanceState::Absent | InstanceState::Restoring(_) => false,
+        };
+        self.is_awaiting_resend =
+            has_results && assignment.role.is_owner && !self.can_send_results();
         (self.role, self.used_at) = (Some(assignment.role), scope.now);
         (self.boundaries, self.next_boundary_offset) = (assignment.boundaries, InputOffset(0));
         (self.input_tail, self.committed, self.sent) = (assignment.input_tail, point, point);
@@ -270,6 +286,7 @@ impl Slot {
         if let InstanceState::Present(instance) = &mut self.instance
             && self.unverified.is_none()
             && !self.is_awaiting_verdicts
+            && !self.is_awaiting_resend
             && self.residency != Residency::Probation
             && self.snapshot.captured.is_none()
             && !self.snapshot.is_deferred
@@ -345,7 +362,7 @@ impl Slot {
         if self.role.is_some() {
             self.plan_snapshot(scope);
         }
-        let is_owner = self.is_owner();
+        let can_send = self.can_send_results();
         if let InstanceState::Present(instance) = &mut self.instance {
             // A trim discards the positions that a committed one must still be compared with.
             assert!(
@@ -359,7 +376,7 @@ impl Slot {
             if self.sent <= start {
                 (self.sent, self.is_awaiting_verdicts) = (start, false);
             }
-            while is_owner && !self.is_awaiting_verdicts && self.sent < results.get_end() {
+            while can_send && !self.is_awaiting_verdicts && self.sent < results.get_end() {
                 assert!(self.sent >= self.committed, "a step would resend committed results");
                 let steps = &mut port.report.steps;
                 self.sent = results.encode_step(

@@ -11,6 +11,9 @@ pub enum WakeCondition {
     Fetch,
     /// The commit of its application's results in the shard.
     ResultSpace,
+    /// The same, for the results of an earlier assignment. A new leader assigns every held sender
+    /// at once, so these take turns with the other slots instead of preceding them.
+    ResendSpace,
     /// Memory for a snapshot.
     RestoreMemory,
     /// Memory for the instance of a restore that has begun.
@@ -22,10 +25,11 @@ pub enum WakeCondition {
 }
 
 impl WakeCondition {
-    pub const QUEUED: [Self; 6] = [
+    pub const QUEUED: [Self; 7] = [
         Self::Run,
         Self::Fetch,
         Self::ResultSpace,
+        Self::ResendSpace,
         Self::RestoreMemory,
         Self::InstanceMemory,
         Self::Retry,

@@ -80,7 +80,7 @@ pub struct Cluster {
     pub wires: Wires,
     /// The offset of each answered live query, or `None` for one that timed out.
     pub query_offsets: Vec<Option<u64>>,
-    log: LogNode,
+    pub log: LogNode,
     agent_config: AgentConfig,
     connection: ConnectionId,
     producer: ProducerId,
@@ -263,6 +263,7 @@ impl Cluster {
             source_hash,
             limits,
             created_at: self.now.wall,
+            send_to: ["absent".into()].into(),
             ..Deployment::default()
         };
         self.log

@@ -6,10 +6,12 @@ use bytes::Bytes;
 use tailfold_dispatch::DispatchConfig;
 use tailfold_protocol::{
     GroupId, LogIndex, MonotonicTime, NodeId, Now, Role, Term, Timestamp,
+    agent::AgentMessage,
     backup::Period,
     cluster::ClusterMap,
     codec::encode_stored_in,
-    machine::{Event, Executor},
+    machine::{Event, Executor, Job, JobClass},
+    message::Message,
     replication::ReplicaId,
     version::FormatVersion,
 };
@@ -107,6 +109,10 @@ impl Consensus for SingleReplica {
 pub struct LogNode {
     pub map: Arc<ClusterMap>,
     pub are_commits_paused: bool,
+    /// The largest total size of the steps that have arrived in one round.
+    pub max_step_bytes_per_round: usize,
+    /// The store's background jobs, while its flushes are paused.
+    held_jobs: Option<Vec<Job>>,
     shard: Shard,
     consensus: SingleReplica,
     leading_term: Term,
@@ -130,6 +136,8 @@ impl LogNode {
         Self {
             map: Arc::new(map),
             are_commits_paused: false,
+            max_step_bytes_per_round: 0,
+            held_jobs: None,
             shard: Shard::restore(store, None, Default::default(), config, Default::default(), 0)
                 .unwrap(),
             consensus: SingleReplica { term: Term(1), ..SingleReplica::default() },
@@ -149,8 +157,27 @@ impl LogNode {
         self.consensus.step_down();
     }
 
+    /// Seals the memtable, and flushes none until [`Self::resume_flushes`].
+    pub fn seal_without_flush(&mut self) {
+        self.held_jobs.get_or_insert_default();
+        let checkpoint = Checkpoint { index: self.applied_index, ..Checkpoint::default() };
+        self.shard.get_store().seal(checkpoint);
+    }
+
+    pub fn resume_flushes(&mut self) {
+        self.held_jobs.take().into_iter().flatten().for_each(|job| job());
+    }
+
     pub fn run_round(&mut self, now: Now, wires: &mut Wires) {
         let events = std::mem::take(wires.inboxes.get_mut(&LOG).unwrap());
+        let step_sizes = events.iter().map(|event| match event {
+            Event::Message {
+                message: Message::Agent { message: AgentMessage::Report(report), .. },
+                ..
+            } => report.steps.get_size_bytes(),
+            _ => 0,
+        });
+        self.max_step_bytes_per_round = self.max_step_bytes_per_round.max(step_sizes.sum());
         let entries = match self.are_commits_paused {
             true => Vec::new(),
             false => std::mem::take(&mut self.consensus.uncommitted),
@@ -205,6 +232,11 @@ impl LogNode {
         self.shard.poll(context);
         self.shard.poll_background(context);
         self.shard.get_store().poll(now.monotonic).unwrap();
-        self.executor.run_all_jobs();
+        while let Some((class, job)) = self.executor.take_job() {
+            match &mut self.held_jobs {
+                Some(jobs) if class == JobClass::Background => jobs.push(job),
+                _ => job(),
+            }
+        }
     }
 }

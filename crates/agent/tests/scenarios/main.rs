@@ -1,6 +1,7 @@
 //! Scenarios that run agents against the production shard service in virtual time.
 
 mod cluster;
+mod held_senders;
 mod input_digests;
 mod isolation;
 mod live_queries;
@@ -8,5 +9,7 @@ mod log_node;
 mod model;
 mod network;
 mod replay_bounds;
+mod stalled_workloads;
+mod store_backlog;
 mod takeover;
 mod workloads;

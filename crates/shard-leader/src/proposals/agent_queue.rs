@@ -31,6 +31,21 @@ pub(super) struct AgentQueue {
     steps: FairQueue<NumberedCommand>,
     snapshots: FairQueue<NumberedCommand>,
     held_steps: HeldSteps,
+    /// As of the last call of [`Self::take_commands`].
+    store_limit: StoreLimit,
+}
+
+/// Whose commands wait for the store's flushes.
+#[derive(Clone, Copy, Default)]
+struct StoreLimit {
+    is_store_full: bool,
+    dominant_writer: Option<AppId>,
+}
+
+impl StoreLimit {
+    fn admits_writes(self, app: Option<AppId>) -> bool {
+        !self.is_store_full && (app.is_none() || app != self.dominant_writer)
+    }
 }
 
 fn get_step_tenant(app: Option<AppId>) -> Tenant {
@@ -81,7 +96,9 @@ impl AgentQueue {
     }
 
     pub fn has_delayed_steps(&self, now: MonotonicTime, app: AppId) -> bool {
-        self.steps.is_delayed(now, get_step_tenant(Some(app))) || self.find_blocker(app).is_some()
+        (!self.steps.is_empty() && !self.store_limit.admits_writes(Some(app)))
+            || self.steps.is_delayed(now, get_step_tenant(Some(app)))
+            || self.find_blocker(app).is_some()
     }
 
     pub fn find_blocker(&self, app: AppId) -> Option<Blocker> {
@@ -97,12 +114,16 @@ impl AgentQueue {
         if self.get_size_bytes() == 0 {
             return false;
         }
+        let Credit { is_store_full, dominant_writer, .. } = *credit;
+        let store_limit = StoreLimit { is_store_full, dominant_writer };
+        self.store_limit = store_limit;
         let (now, shares) = (credit.now, &credit.isolation.shares);
         self.divide_arrivals(credit.state);
         self.held_steps.check_workloads(credit, ENTRY_BUDGET_BYTES, commands);
         let (mut step_bytes, mut snapshot_bytes) = (0, 0);
         while step_bytes < ENTRY_BUDGET_BYTES
-            && let Some((tenant, (command, _), size)) = self.steps.pop(now, shares, |_, _| true)
+            && let Some((tenant, (command, _), size)) =
+                self.steps.pop(now, shares, |tenant, _| store_limit.admits_writes(tenant.app))
         {
             step_bytes += size.size_bytes;
             let ids =
@@ -111,17 +132,21 @@ impl AgentQueue {
                 .map(AppId)
                 .any(|app| credit.has_step_limit(app) || self.find_blocker(app).is_some())
             {
-                true => self.held_steps.admit_steps(credit, command, commands),
+                true => {
+                    let discarded = self.held_steps.admit_steps(credit, command, commands);
+                    shares.refund_work(tenant, discarded);
+                }
                 false => commands.push(command),
             }
         }
-        let follows_steps = |tenant: Tenant, (_, number): &NumberedCommand| {
+        let is_admitted = |tenant: Tenant, (_, number): &NumberedCommand| {
             let first_steps =
                 [tenant.app, None].map(|app| self.steps.get_first_item(get_step_tenant(app)));
-            first_steps.into_iter().flatten().all(|(_, step_number)| step_number > number)
+            store_limit.admits_writes(tenant.app)
+                && first_steps.into_iter().flatten().all(|(_, step_number)| step_number > number)
         };
         while snapshot_bytes < SNAPSHOT_BUDGET_BYTES
-            && let Some((_, (command, _), size)) = self.snapshots.pop(now, shares, follows_steps)
+            && let Some((_, (command, _), size)) = self.snapshots.pop(now, shares, is_admitted)
         {
             snapshot_bytes += size.size_bytes;
             commands.push(command);

@@ -10,7 +10,7 @@ use std::{
     time::Duration,
 };
 
-use tailfold_flow_control::{Tenant, WorkClass};
+use tailfold_flow_control::{Tenant, WorkClass, WorkSize};
 use tailfold_protocol::{AppId, MonotonicTime, WorkloadIndex, step::StepBatch, wait::Blocker};
 use tailfold_shard_state::Command;
 
@@ -55,16 +55,19 @@ impl HeldSteps {
     }
 
     /// Adds the steps of `command` that have credit to `commands`, and holds the workloads of the others.
+    /// Returns the size of the discarded steps.
     pub fn admit_steps(
         &mut self,
         credit: &Credit<'_>,
         mut command: Command,
         commands: &mut Vec<Command>,
-    ) {
+    ) -> WorkSize {
         let steps = std::mem::take(get_steps_mut(&mut command));
         let mut admitted = StepBatch(Vec::with_capacity(steps.get_size_bytes()));
+        let mut discarded_input_count = 0;
         for step in steps.iter().map_while(Result::ok) {
             if self.workloads.contains(&step.workload) {
+                discarded_input_count += step.input_count as usize;
                 continue;
             }
             let demand = StepDemand::measure_step(credit.state, &step);
@@ -78,16 +81,19 @@ impl HeldSteps {
                 admitted.push(&step);
                 continue;
             };
+            discarded_input_count += step.input_count as usize;
             let application = self.applications.entry(demand.app).or_insert((0, Blocker::Backlog));
             *application = (application.0 + 1, blocker);
             self.workloads.insert(step.workload);
             self.changes.push((step.workload, true));
             self.demands.push_back((demand, step.outputs.len() + step.effects.0.len()));
         }
+        let discarded_bytes = steps.get_size_bytes().saturating_sub(admitted.get_size_bytes());
         if !admitted.is_empty() {
             *get_steps_mut(&mut command) = admitted;
             commands.push(command);
         }
+        WorkSize::new(discarded_bytes, discarded_input_count)
     }
 
     /// Ends the holds of the workloads that now have credit, until the size of their steps reaches

@@ -1,0 +1,32 @@
+//! A workload reaches an agent that can run it, whichever others respond without progress.
+
+use tailfold_dispatch::DispatchConfig;
+
+use crate::{
+    cluster::{Cluster, WORKLOAD_COUNT, to_agent, to_key},
+    model::InputKind,
+};
+
+#[test]
+fn output_continues_while_one_agent_can_run_guests() {
+    for agent_count in [3, 4] {
+        let config = DispatchConfig { min_agents_per_shard: 4, ..DispatchConfig::default() };
+        let mut cluster = Cluster::start(agent_count, config, Default::default());
+        let append_to_all = |cluster: &mut Cluster| {
+            cluster.append_inputs((0..WORKLOAD_COUNT).map(|i| (to_key(i), InputKind::Plain)));
+            cluster.finish_outputs()
+        };
+        append_to_all(&mut cluster);
+        // An agent without jobs never compiles the module.
+        for agent in (0..agent_count).filter(|index| *index != 2).map(to_agent) {
+            cluster.kill_agent(agent);
+            cluster.start_agent(agent);
+            cluster.get_agent(agent).are_jobs_paused = true;
+        }
+        cluster.run_idle(1000);
+        append_to_all(&mut cluster);
+        cluster.run_idle(3000);
+        let latency = append_to_all(&mut cluster);
+        assert!(latency.as_millis() < 100, "agent_count={agent_count}, latency={latency:?}");
+    }
+}
