@@ -35,14 +35,19 @@ pub struct ChangeContext {
 impl ChangeContext {
     /// Makes the release fail if another deployment of `app_name` has followed its start.
     pub fn require_same_deployment(&mut self, app_name: &str) {
-        self.checked_deployment = Some(get_latest_id(&self.map, app_name));
+        self.require_deployment(get_latest_id(&self.map, app_name));
+    }
+
+    /// Makes the release fail if another deployment has followed `id`.
+    pub fn require_deployment(&mut self, id: DeploymentId) {
+        self.checked_deployment = Some(id);
     }
 
     fn build_conflict_error(&self) -> Error {
         match self.checked_deployment {
             // Clients retry `Unavailable`, and that retry would undo the later deployment.
             Some(id) => Error::InvalidRequest(format!(
-                "the dry run began at deployment {id}, which is no longer the latest one; nothing \
+                "the release began at deployment {id}, which is no longer the latest one; nothing \
                  was released, so repeat the command if it is still needed"
             )),
             None => Error::Unavailable(

@@ -69,18 +69,31 @@ impl Client {
         mut context: ChangeContext,
     ) -> Result<(AppId, Deployment), Error> {
         Error::check_size("the module", module.len(), MAX_MODULE_BYTES)?;
-        let (module_hash, options) = (Digest::from_content(&module), options.into());
-        let change =
-            Change::Deploy { app: app_name.to_owned(), module, source_hash, limits, options };
+        let module_hash = Digest::from_content(&module);
+        let change = Change::Deploy {
+            app: app_name.to_owned(),
+            module,
+            source_hash,
+            limits,
+            options: options.clone().into(),
+        };
         let mut result = self.install_deployment(app_name, change.clone(), context.clone()).await;
-        // A concurrent deployment of the same module does not invalidate the dry run.
-        if matches!(result, Err(Error::InvalidRequest(_))) && context.checked_deployment.is_some() {
-            let map = self.fetch_cluster_map().await?;
-            let (app, id) = (map.find_application(app_name)?, get_latest_id(&map, app_name));
-            if context.checked_deployment.replace(id) != Some(id)
-                && (self.wait_for_deployment(app_name, app, id).await)
-                    .is_ok_and(|latest| latest.module_hash == module_hash && !latest.is_rollback)
-            {
+        // Repeating a concurrent deployment undoes nothing.
+        if let (Err(Error::InvalidRequest(_)), Some(checked_id)) =
+            (&result, context.checked_deployment)
+        {
+            let later = self.list_later_deployments(app_name, checked_id).await?;
+            let is_repeated = |other: &Deployment| {
+                let policy = other.fault_policy.unwrap_or_default();
+                (other.module_hash, other.limits, &other.canary, other.is_rollback)
+                    == (module_hash, limits, &options.canary, false)
+                    && options.fault_policy.inherit_from(policy) == policy
+                    && options.send_to.as_ref().is_none_or(|receivers| {
+                        receivers.iter().filter(|name| *name != app_name).eq(&other.send_to)
+                    })
+            };
+            if let Some(latest) = later.last().filter(|_| later.iter().all(is_repeated)) {
+                context.checked_deployment = Some(latest.id);
                 result = self.install_deployment(app_name, change, context).await;
             }
         }
@@ -93,6 +106,28 @@ impl Client {
             )));
         }
         Ok((app, deployment))
+    }
+
+    /// Returns the deployments that the metadata group has committed after `id`.
+    async fn list_later_deployments(
+        &self,
+        app_name: &str,
+        id: DeploymentId,
+    ) -> Result<Vec<Deployment>, Error> {
+        let map = self.fetch_cluster_map().await?;
+        let latest_id = get_latest_id(&map, app_name);
+        if latest_id <= id {
+            return Ok(Vec::new());
+        }
+        let find_deployments = |response| {
+            let all = expect_variant!(response, ShardResponse::Deployments)?;
+            let later: Vec<_> = all.into_iter().filter(|deployment| deployment.id > id).collect();
+            Ok(later.last().is_some_and(|last| last.id >= latest_id).then_some(later))
+        };
+        let subject = format!("the concurrent deployment {latest_id} of {app_name:?}");
+        let request =
+            ShardRequest::ListDeployments { app: map.find_application(app_name)?, after: Some(id) };
+        self.wait_for_shards(&subject, vec![GroupId(0)], request, find_deployments).await
     }
 
     /// Deploys the application's canary to every workload, and returns the new deployment.

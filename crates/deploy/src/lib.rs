@@ -131,7 +131,7 @@ impl DeployReport {
 }
 
 /// Validates and deploys `source`. Returns once it governs every new input of `app`. Fails if
-/// another module is deployed, or the application is rolled back, before its dry run ends.
+/// a different deployment or a rollback takes effect before its dry run ends.
 pub async fn deploy_source(
     client: &Client,
     auditor: &Auditor,
@@ -139,14 +139,36 @@ pub async fn deploy_source(
     source: Bytes,
     options: DeployOptions,
 ) -> Result<DeployReport, DeployError> {
-    let DeployOptions { limits, mut release, allow_state_change, allow_new_traps, actor } = options;
+    retry_deployment(client, auditor, app, source, options, None).await
+}
+
+/// Like [`deploy_source`]. `expected_id` was the latest deployment before the first attempt, and a
+/// different deployment after it makes this attempt fail.
+pub async fn retry_deployment(
+    client: &Client,
+    auditor: &Auditor,
+    app: &str,
+    source: Bytes,
+    options: DeployOptions,
+    expected_id: Option<DeploymentId>,
+) -> Result<DeployReport, DeployError> {
+    let DeployOptions {
+        limits: overrides,
+        mut release,
+        allow_state_change,
+        allow_new_traps,
+        actor,
+    } = options;
     let state_change = allow_state_change || release.allows_state_change;
     let allowances = Allowances { state_change, new_traps: allow_new_traps };
     let mut context = client.begin_release(actor).await?;
-    let limits = limits.resolve_limits(client, app).await?;
+    let limits = overrides.resolve_limits(client, app).await?;
     let module = auditor.prepare_module(source, limits).await?;
-    let mut dry_run = None;
+    let (mut dry_run, mut depends_on_latest) = (None, false);
     if let Some(latest) = find_latest_deployment(client, app).await? {
+        // Both the dry run and its omission for a relaxation compare the module with `latest`.
+        depends_on_latest = !(allowances.state_change && allowances.new_traps)
+            || overrides.resolve_limits(client, app).await? != limits;
         let candidate = Deployment {
             canary: release.canary.clone(),
             send_to: release.send_to.clone().unwrap_or_else(|| latest.send_to.clone()),
@@ -157,8 +179,10 @@ pub async fn deploy_source(
             dry_run = check_candidate(client, auditor, app, candidate, module, allowances).await?;
         }
     }
-    if dry_run.is_some() {
-        context.require_same_deployment(app);
+    match expected_id {
+        Some(id) => context.require_deployment(id),
+        None if depends_on_latest => context.require_same_deployment(app),
+        None => {}
     }
     release.allows_state_change = state_change;
     let (_, deployment) = client
@@ -173,11 +197,30 @@ pub async fn promote_canary(
     client: &Client,
     auditor: &Auditor,
     app: &str,
+    allowances: Allowances,
+    actor: Option<String>,
+) -> Result<DeployReport, DeployError> {
+    retry_promotion(client, auditor, app, allowances, actor, None).await
+}
+
+/// Like [`promote_canary`]. `expected_id` was the latest deployment before the first attempt, and
+/// no later one is promoted.
+pub async fn retry_promotion(
+    client: &Client,
+    auditor: &Auditor,
+    app: &str,
     mut allowances: Allowances,
     actor: Option<String>,
+    expected_id: Option<DeploymentId>,
 ) -> Result<DeployReport, DeployError> {
     let mut dry_run = None;
     let deployments = list_deployments(client, app).await?;
+    let latest_id = deployments.last().map(|latest| latest.id).unwrap_or_default();
+    if let Some(id) = expected_id.filter(|id| *id < latest_id) {
+        // Succeeds only as the repetition of an attempt that took effect.
+        let options = CopyOptions { allows_state_change: allowances.state_change, actor };
+        return Ok(DeployReport::new(app, client.promote_deployment(app, id, options).await?));
+    }
     if let Some(latest) = deployments.last().filter(|latest| latest.canary.is_some()) {
         allowances.state_change |=
             Releases(&deployments).is_allowance_promoted(latest, FormatVersion::LATEST);
@@ -198,8 +241,7 @@ pub async fn promote_canary(
         version.require(FormatVersion::V4, feature)?;
     }
     let options = CopyOptions { allows_state_change: allowances.state_change, actor };
-    let checked_id = deployments.last().map(|latest| latest.id).unwrap_or_default();
-    let deployment = client.promote_deployment(app, checked_id, options).await?;
+    let deployment = client.promote_deployment(app, latest_id, options).await?;
     Ok(DeployReport { dry_run, ..DeployReport::new(app, deployment) })
 }
 

@@ -7,7 +7,7 @@ use axum::{
     http::request::Parts,
 };
 use serde::{Deserialize, de::DeserializeOwned};
-use tailfold_protocol::release::ReleaseOptions;
+use tailfold_protocol::{DeploymentId, release::ReleaseOptions};
 
 use crate::error::ApiError;
 
@@ -70,6 +70,21 @@ impl<S: Send + Sync> FromRequestParts<S> for SendTo {
         let uri = format!("{}?{}", parts.uri.path(), others.join("&"));
         parts.uri = uri.parse().map_err(|_| ApiError::new_invalid("invalid query string"))?;
         Ok(Self(ReleaseOptions::parse_send_to(&values)?))
+    }
+}
+
+/// The header `Expected-Deployment`: the latest deployment before the first attempt of a release.
+pub(crate) struct ExpectedDeployment(pub Option<DeploymentId>);
+
+impl<S: Send + Sync> FromRequestParts<S> for ExpectedDeployment {
+    type Rejection = ApiError;
+
+    async fn from_request_parts(parts: &mut Parts, _: &S) -> Result<Self, ApiError> {
+        let Some(value) = parts.headers.get("expected-deployment") else { return Ok(Self(None)) };
+        let id = value.to_str().ok().and_then(|text| text.parse().ok()).ok_or_else(|| {
+            ApiError::new_invalid(format!("Expected-Deployment={value:?} is not a deployment id"))
+        })?;
+        Ok(Self(Some(DeploymentId(id))))
     }
 }
 

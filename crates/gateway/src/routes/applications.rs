@@ -4,7 +4,7 @@ use axum::{Json, extract::Request};
 use bytes::Bytes;
 use serde::Deserialize;
 use tailfold_audit::{DeploymentReport, DryRunOptions, DryRunReport};
-use tailfold_deploy::{DeployOptions, DeployReport, LimitOverrides, deploy_source};
+use tailfold_deploy::{DeployOptions, DeployReport, LimitOverrides, retry_deployment};
 use tailfold_protocol::{
     access::{Action, Scope},
     fault::{FaultAction, FaultPolicy},
@@ -16,7 +16,7 @@ use super::openapi::Binary;
 use crate::{
     access::{Caller, UnconfirmedCaller},
     error::ApiError,
-    extract::{AppPath, NoParameters, Path, Query, SendTo},
+    extract::{AppPath, ExpectedDeployment, NoParameters, Path, Query, SendTo},
     idempotency_key::ChangeKey,
     status::{ApplicationReport, list_application_reports},
 };
@@ -108,6 +108,7 @@ impl DeployParameters {
 pub(super) async fn deploy_module(
     caller: Caller,
     change_key: ChangeKey,
+    ExpectedDeployment(expected_id): ExpectedDeployment,
     Path(AppPath { app }): Path<AppPath>,
     send_to: SendTo,
     Query(parameters): Query<DeployParameters>,
@@ -121,8 +122,8 @@ pub(super) async fn deploy_module(
     for app in options.release.list_receivers() {
         caller.grant.authorize_action(Action::Append, Scope::Workloads { app, key_prefix: "" })?;
     }
-    let client = change_key.bind_client(&gateway.audit_client);
-    Ok(Json(deploy_source(&client, &caller.get_auditor(), &app, source, options).await?))
+    let (client, auditor) = (change_key.bind_client(&gateway.audit_client), caller.get_auditor());
+    Ok(Json(retry_deployment(&client, &auditor, &app, source, options, expected_id).await?))
 }
 
 #[derive(Deserialize, utoipa::IntoParams)]

@@ -6,14 +6,14 @@ use axum::{Json, extract::Request, http::StatusCode, response::Response};
 use futures_util::StreamExt;
 use serde::Deserialize;
 use tailfold_client::{CopyOptions, FaultSelection, RedriveSummary};
-use tailfold_deploy::{Allowances, DeployReport};
+use tailfold_deploy::{Allowances, DeployReport, retry_promotion};
 use tailfold_protocol::access::Action;
 
 use super::streams::stream_lines;
 use crate::{
     access::Caller,
     error::ApiError,
-    extract::{AppPath, NoParameters, Path, Query},
+    extract::{AppPath, ExpectedDeployment, NoParameters, Path, Query},
     idempotency_key::ChangeKey,
     lines::LineEncoder,
 };
@@ -45,6 +45,7 @@ pub(super) struct PromoteParameters {
 pub(super) async fn promote_canary(
     caller: Caller,
     change_key: ChangeKey,
+    ExpectedDeployment(expected_id): ExpectedDeployment,
     Path(AppPath { app }): Path<AppPath>,
     Query(parameters): Query<PromoteParameters>,
     request: Request,
@@ -59,7 +60,7 @@ pub(super) async fn promote_canary(
     let (client, auditor) =
         (&change_key.bind_client(&caller.gateway.audit_client), caller.get_auditor());
     let actor = caller.get_actor();
-    Ok(Json(tailfold_deploy::promote_canary(client, &auditor, &app, allowances, actor).await?))
+    Ok(Json(retry_promotion(client, &auditor, &app, allowances, actor, expected_id).await?))
 }
 
 #[derive(Deserialize, utoipa::IntoParams)]

@@ -2,16 +2,18 @@
 
 use std::{path::Path, pin::pin, time::Duration};
 
-use futures_util::FutureExt;
+use futures_util::{FutureExt, future::LocalBoxFuture};
 use serde_json::json;
 use tailfold_audit::Auditor;
 use tailfold_client::{Client, CopyOptions};
 use tailfold_cluster::{LocalCluster, LocalOptions};
 use tailfold_deploy::{DeployOptions, DeployReport, deploy_source};
 use tailfold_protocol::{
-    DeploymentId, NodeId, Role,
+    DeploymentId, GroupId, NodeId, Role,
+    deployment::Deployment,
     metadata::{Change, ExpectedState, MetadataRequest, MetadataResponse},
     pause::{Directive, DirectiveAction},
+    release::Canary,
     version::FormatVersion,
 };
 use tailfold_runtime::{Runtime, RuntimeConfig};
@@ -176,6 +178,51 @@ async fn a_dry_run_does_not_undo_a_later_rollback() {
     let fixture = Fixture::start().await;
     check_overtaken_dry_runs(&Client::connect(fixture.cluster.get_client_config()).await.unwrap())
         .await;
+}
+
+#[tokio::test]
+async fn a_slow_deployment_undoes_no_later_one_of_its_module() {
+    let fixture = Fixture::start().await;
+    let client = &Client::connect(fixture.cluster.get_client_config()).await.unwrap();
+    let deploy_module = async |index, configure: fn(&mut DeployOptions)| {
+        let mut options = DeployOptions::default();
+        configure(&mut options);
+        deploy_echo_module(client, index, options).await.unwrap();
+    };
+    let expect_refusal = async |index, later_command: LocalBoxFuture<'_, ()>| {
+        let result = overtake_deployment(client, index, DeployOptions::default(), later_command);
+        let error = result.await.unwrap_err();
+        assert!(error.contains("no longer the latest"), "{error}");
+    };
+    let select_canary = |options: &mut DeployOptions| {
+        options.release.canary = Canary::parse(None, &["a".to_owned()]).unwrap();
+    };
+    deploy_module(2, select_canary).await;
+    let restore_one_key = async {
+        client.roll_back("echo", None).await.unwrap();
+        deploy_module(2, select_canary).await;
+    };
+    expect_refusal(2, restore_one_key.boxed_local()).await;
+
+    // The latest deployment equals the slow one, and an earlier one does not.
+    let deploy_twice = async {
+        deploy_module(3, |_| {}).await;
+        deploy_module(4, |_| {}).await;
+    };
+    expect_refusal(4, deploy_twice.boxed_local()).await;
+
+    // A release that has read its limits must not restore them.
+    let mut context = client.begin_release(None).await.unwrap();
+    context.require_same_deployment("echo");
+    let app = client.find_application("echo").await.unwrap();
+    let Deployment { id, source_hash, limits, .. } =
+        client.list_deployments(GroupId(0), app).await.unwrap().pop().unwrap();
+    let module = client.read_module(GroupId(0), app, id).await.unwrap();
+    deploy_module(4, |options| options.limits.gas_per_input = Some(1 << 30)).await;
+    let release =
+        client.finish_release("echo", module, source_hash, limits, Default::default(), context);
+    let error = release.await.unwrap_err().to_string();
+    assert!(error.contains("no longer the latest"), "{error}");
 }
 
 async fn check_delayed_requests(client: &Client) {
