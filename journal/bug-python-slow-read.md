@@ -11,7 +11,6 @@ the latest end of an operation. That covers `get_state`, `query`, `list_faults` 
 A long first attempt was rejected: behind a load balancer, only its timeout leaves a frozen gateway. Doubling the
 timeout was rejected too: with `timeout_s=60`, no attempt would exceed 48 s.
 
-**Cost.** A slow read runs twice, and takes 12 s longer than over plain HTTP. With a single URL, a read whose second
-attempt also reaches a frozen gateway gets no third.
+**Cost.** A slow read runs twice, and takes 12 s longer than over plain HTTP.
 
 **Test.** `test_a_read_can_outlast_the_attempt_timeout`.

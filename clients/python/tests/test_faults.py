@@ -221,6 +221,8 @@ def test_retries_a_release_once_when_its_response_is_lost(
     for send_change, expected_id in [(Client.promote, 4), (Client.rollback, 5)]:
         proxy.response_limits[:] = [0, 0]
         with Client(proxy.url, cluster["token"]) as proxied_client:
+            # The lost responses must be those of the release.
+            proxied_client._fetch_expected_header = client._fetch_expected_header
             assert send_change(proxied_client, app) == expected_id
     assert [client.rollback(app, idempotency_key="k") for _ in range(2)] == [6, 6]
 

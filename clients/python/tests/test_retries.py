@@ -2,6 +2,7 @@
 
 import contextlib
 import http.server
+import itertools
 import json
 import shutil
 import socket
@@ -89,6 +90,26 @@ def test_a_read_can_outlast_the_attempt_timeout(
     with serve_gateway(delay_response) as url:
         result = getattr(Client(url, "token"), method)("app", "m")
         assert list(result) == [] if method == "list_faults" else result.state == 7
+
+
+@pytest.mark.parametrize("method", ["get_state", "list_faults"])
+def test_a_read_leaves_several_frozen_gateways_behind_one_url(
+    monkeypatch: pytest.MonkeyPatch, method: str
+) -> None:
+    monkeypatch.setattr(_transport, "ATTEMPT_TIMEOUT_S", 0.2)
+    request_indexes, is_finished = itertools.count(), threading.Event()
+
+    def freeze_first_requests(path: str) -> tuple[int, list[dict[str, Any]]]:
+        if next(request_indexes) < 3:
+            is_finished.wait()
+        return 200, [] if "rejections" in path else [STATE]
+
+    with serve_gateway(freeze_first_requests) as url:
+        try:
+            result = getattr(Client(url, "token"), method)("app", "m")
+            assert list(result) == [] if method == "list_faults" else result.state == 7
+        finally:
+            is_finished.set()
 
 
 def test_each_connection_trusts_the_current_ca_file(data_dir: Path, tmp_path: Path) -> None:

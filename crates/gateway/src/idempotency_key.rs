@@ -12,12 +12,13 @@ use axum::{
     extract::FromRequestParts,
     http::{HeaderMap, request::Parts},
 };
-use tailfold_client::Client;
+use tailfold_client::{Client, core::DEFAULT_TIMEOUT};
 use tailfold_protocol::{
     AppId, Error, Timestamp,
     limits::MAX_IDEMPOTENCY_KEY_BYTES,
     quoted_string::{add_quotes, remove_quotes},
     records::{KeyQuery, KeyQueryBatch, KeyStatus},
+    text::parse_duration,
     version::FormatVersion,
 };
 
@@ -46,6 +47,22 @@ impl IdempotencyKey {
         Error::check_size("the idempotency key", key.unquoted.len(), MAX_IDEMPOTENCY_KEY_BYTES)?;
         Ok(Some(key))
     }
+}
+
+/// Refuses a retry whose first attempt's idempotency keys can expire before this one ends. The header
+/// `Retry-Age` is the time since that attempt.
+pub(crate) fn check_retry_age(client: &Client, headers: &HeaderMap) -> Result<(), Error> {
+    let Some(value) = headers.get("retry-age") else { return Ok(()) };
+    let age = parse_duration(&String::from_utf8_lossy(value.as_bytes()))?;
+    let lifetime = client.get_cluster_map().retention.idempotency_key_lifetime;
+    if age.saturating_add(DEFAULT_TIMEOUT) >= lifetime {
+        return Err(Error::InvalidRequest(format!(
+            "this retry is refused, because an earlier attempt can have saved the record under an \
+             idempotency key that expires too soon: retry_age={age:?}, \
+             append_timeout={DEFAULT_TIMEOUT:?}, idempotency_key_lifetime={lifetime:?}"
+        )));
+    }
+    Ok(())
 }
 
 /// The identity of an administrative request: its `Idempotency-Key`, if any, and its query string.

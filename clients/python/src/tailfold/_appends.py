@@ -80,6 +80,14 @@ def ensure_idempotency_key(line: str) -> str:
     return _add_idempotency_key(line, f"{time.time_ns():016x}{secrets.token_urlsafe(12)}")
 
 
+def build_age_header(first_attempt_at_s: float) -> dict[str, str]:
+    """Makes the gateway refuse a retry that can outlast its idempotency key.
+
+    The argument is from `time.time`, because the monotonic clock stops in a suspended machine.
+    """
+    return {"Retry-Age": f"{max(0.0, time.time() - first_attempt_at_s):.3f}s"}
+
+
 def build_overtaking_error(cause: TailfoldError, line: str) -> TailfoldError:
     """Returns the result of `line`, which is not sent because of `cause`."""
     outcome: Outcome = "unknown" if _has_idempotency_key(line) else "not_saved"
@@ -154,7 +162,7 @@ class Appender:
     def _append_with_retries(
         self, path: str, lines: list[str], producer: _ProducerState | None
     ) -> list[AppendResult]:
-        backoff = Backoff(self._timeout_s)
+        backoff, started_at_s = Backoff(self._timeout_s), time.time()
         results = self._append_once(path, lines, producer)
         while failures := _find_failures(results):
             errors = [error for error in failures.values() if error.code != "producer_opened"]
@@ -164,7 +172,10 @@ class Appender:
             is_transient = all(error.is_transient for error in errors)
             if errors and not (is_transient and backoff.wait_for_retry(errors[0])):
                 break
-            retried = self._append_once(path, [lines[index] for index in failures], producer)
+            needs_key = not producer and any(error.outcome == "unknown" for error in errors)
+            headers = build_age_header(started_at_s) if needs_key else None
+            retried_lines = [lines[index] for index in failures]
+            retried = self._append_once(path, retried_lines, producer, headers)
             for index, result in zip(failures, retried, strict=True):
                 results[index] = result
             # A refused retry says nothing about an earlier transmission.
@@ -177,11 +188,16 @@ class Appender:
         return results
 
     def _append_once(
-        self, path: str, lines: list[str], producer: _ProducerState | None
+        self,
+        path: str,
+        lines: list[str],
+        producer: _ProducerState | None,
+        headers: dict[str, str] | None = None,
     ) -> list[AppendResult]:
         query = f"?producer={producer.text}" if producer else ""
         try:
-            body = self._transport.send_request("POST", path + query, "".join(lines).encode())
+            content = "".join(lines).encode()
+            body = self._transport.send_request("POST", path + query, content, headers=headers)
         except TailfoldError as error:
             error.outcome = error.outcome or "unknown"
             return [error] * len(lines)

@@ -5,10 +5,10 @@ receipt, because the key can expire during the wait.
 """
 
 from datetime import datetime
-from time import monotonic
+from time import monotonic, time
 from urllib.parse import quote, urlencode
 
-from ._appends import encode_line, ensure_idempotency_key, include_other_appends
+from ._appends import build_age_header, encode_line, ensure_idempotency_key, include_other_appends
 from ._errors import Outcome, TailfoldError, parse_error
 from ._transport import ATTEMPT_TIMEOUT_S, Backoff, Transport, parse_lines
 from ._types import CallResult, Record, parse_output
@@ -22,13 +22,15 @@ def call_workload(
     deadline, backoff = monotonic() + wait_s, Backoff(timeout_s)
     result: CallResult | None = None
     outcome: Outcome = "not_saved"
+    started_at_s = time()
     while result is None or (result.outputs is None and monotonic() < deadline):
         # An attempt must end before its socket times out.
         attempt_s = max(0.0, min(deadline - monotonic(), timeout_s / 2, ATTEMPT_TIMEOUT_S / 2))
         try:
             wait = f"{attempt_s:.3f}s"
+            headers = None if outcome == "not_saved" else build_age_header(started_at_s)
             result = (result and _wait_once(transport, app_path, record.key, result, wait)) or (
-                _call_once(transport, f"{app_path}/inputs?wait={wait}", record.key, body)
+                _call_once(transport, f"{app_path}/inputs?wait={wait}", record.key, body, headers)
             )
             outcome, backoff = "saved", Backoff(timeout_s)
         except TailfoldError as error:
@@ -57,8 +59,10 @@ def _wait_once(
         raise
 
 
-def _call_once(transport: Transport, path: str, key: str, body: bytes) -> CallResult:
-    return _parse_result(key, transport.send_request("POST", path, body))
+def _call_once(
+    transport: Transport, path: str, key: str, body: bytes, headers: dict[str, str] | None
+) -> CallResult:
+    return _parse_result(key, transport.send_request("POST", path, body, None, headers))
 
 
 def _parse_result(key: str, response: bytes) -> CallResult:

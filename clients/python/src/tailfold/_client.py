@@ -7,6 +7,7 @@ import warnings
 from collections import Counter
 from collections.abc import Iterable, Iterator, Sequence
 from datetime import UTC, datetime
+from functools import partial
 from pathlib import Path
 from time import monotonic
 from typing import Any, Literal, Self
@@ -143,7 +144,8 @@ class Client:
         if send_to is not None:
             query["send_to"] = (send_to if isinstance(send_to, str) else ",".join(send_to)) or app
         path = _build_path(app, None, "", canary=canary_percent, canary_key=canary_key, **query)
-        response = self._send_request("PUT", path, module, _SCAN_TIMEOUT_S, _build_key_header())
+        retry_headers, headers = self._fetch_expected_header(app), _build_key_header()
+        response = self._send_request("PUT", path, module, _SCAN_TIMEOUT_S, headers, retry_headers)
         return int(json.loads(response)["deployment"])
 
     def promote(
@@ -152,7 +154,8 @@ class Client:
         """Deploys the canary to every workload, after a dry run. Returns the deployment id."""
         query = _build_allowances(allow_state_change, allow_new_traps)
         path = _build_path(app, None, "/promote", **query)
-        return int(json.loads(self._post_once(path, _SCAN_TIMEOUT_S))["deployment"])
+        response = self._post_once(path, _SCAN_TIMEOUT_S, None, self._fetch_expected_header(app))
+        return int(json.loads(response)["deployment"])
 
     def rollback(
         self, app: str, *, allow_state_change: bool = False, idempotency_key: str | None = None
@@ -213,7 +216,7 @@ class Client:
         while True:
             repeated_counts, has_progress = yielded_counts.copy(), False
             try:
-                for lines in self._transport.stream_lines(path, backoff.attempt_timeout_s):
+                for lines in backoff.run_attempt(partial(self._transport.open_stream, path)):
                     for fault in map(parse_fault, lines):
                         identity = (fault.key, fault.input_offset, fault.timer_id, fault.kind)
                         if repeated_counts[identity]:
@@ -379,8 +382,23 @@ class Client:
             yield from lines
             offset = lines[-1]["offset"] + 1
 
+    def _fetch_expected_header(self, app: str) -> dict[str, str]:
+        """Returns the header with which a release's retry fails after a different deployment."""
+        path = _build_path(app, None, "/deployments")
+        try:
+            deployments = json.loads(self._send_request("GET", path))
+        except TailfoldError as error:
+            if error.code != "unknown_application":
+                raise
+            deployments = []
+        return {"Expected-Deployment": str(deployments[-1]["id"] if deployments else 0)}
+
     def _post_once(
-        self, path: str, timeout_s: float | None, idempotency_key: str | None = None
+        self,
+        path: str,
+        timeout_s: float | None,
+        idempotency_key: str | None = None,
+        retry_headers: dict[str, str] | None = None,
     ) -> bytes:
         """Retries a change that must not act twice. An older gateway, which cannot recognize a
         retry, refuses `idempotent`, and receives the change only if no attempt can have acted."""
@@ -401,6 +419,7 @@ class Client:
                     raise
                 if error.outcome != "not_saved":
                     unknown_error = error
+                headers |= retry_headers or {}
 
     def _send_request(
         self,
@@ -409,12 +428,14 @@ class Client:
         body: bytes | None = None,
         timeout_s: float | None = None,
         headers: dict[str, str] | None = None,
+        retry_headers: dict[str, str] | None = None,
     ) -> bytes:
         backoff = ReadBackoff(self._timeout_s)
         while True:
-            attempt_timeout_s = backoff.attempt_timeout_s if method == "GET" else timeout_s
+            send = partial(self._transport.send_request, method, path, body, headers=headers)
             try:
-                return self._transport.send_request(method, path, body, attempt_timeout_s, headers)
+                return backoff.run_attempt(send) if method == "GET" else send(timeout_s)
             except TailfoldError as error:
                 if not backoff.wait_for_retry(error):
                     raise
+                headers = (headers or {}) | (retry_headers or {})

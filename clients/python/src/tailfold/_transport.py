@@ -7,12 +7,15 @@ import os
 import random
 import selectors
 import ssl
+import threading
 import time
 from collections import deque
 from collections.abc import Callable, Iterator, Sequence
+from concurrent import futures
 from contextlib import contextmanager, suppress
 from functools import partial
-from typing import Any
+from itertools import chain
+from typing import Any, TypeVar
 from urllib.parse import SplitResult, urlsplit
 
 from ._errors import TailfoldError, parse_error
@@ -26,6 +29,7 @@ _MAX_IDLE_CONNECTIONS = 16
 # A gateway closes a connection after 120 s, which must not coincide with a request.
 _MAX_IDLE_DURATION_S = 60.0
 
+_Result = TypeVar("_Result")
 # The process id and URL index, the connection, and the time of its last response.
 _IdleConnection = tuple[tuple[int, int], http.client.HTTPConnection, float]
 
@@ -47,24 +51,50 @@ class Backoff:
 
 
 class ReadBackoff(Backoff):
-    """Also chooses each attempt's timeout, for a read that can take longer than one attempt.
+    """Also runs the attempts of a read, which can take longer than `ATTEMPT_TIMEOUT_S`.
 
-    The first timeout can mean a frozen gateway behind a load balancer, so it stays short. After it,
-    `attempt_timeout_s` lasts until `ATTEMPT_TIMEOUT_S` past the operation's deadline.
+    A timeout means either a slow read or a frozen gateway behind a load balancer. The next attempt
+    therefore lasts until `ATTEMPT_TIMEOUT_S` past the deadline, and short ones run beside it.
     """
 
     def __init__(self, timeout_s: float) -> None:
         super().__init__(timeout_s)
         self._has_timed_out = False
 
-    @property
-    def attempt_timeout_s(self) -> float | None:
+    def run_attempt(self, send: Callable[[float | None], _Result]) -> _Result:
+        """Returns the first result of `send`, whose argument is a timeout in seconds."""
+        if not self._has_timed_out:
+            return send(None)
         remaining_s = max(0.0, self._deadline - time.monotonic())
-        return remaining_s + ATTEMPT_TIMEOUT_S if self._has_timed_out else None
+        long_attempt = _start_thread(partial(send, remaining_s + ATTEMPT_TIMEOUT_S))
+        next_start_time = time.monotonic() + ATTEMPT_TIMEOUT_S
+        while not futures.wait([long_attempt], max(0.0, next_start_time - time.monotonic())).done:
+            next_start_time = time.monotonic() + ATTEMPT_TIMEOUT_S
+            short_attempt = _start_thread(partial(send, None))
+            futures.wait([long_attempt, short_attempt], return_when=futures.FIRST_COMPLETED)
+            if short_attempt.done():
+                error = short_attempt.exception()
+                if not (isinstance(error, TailfoldError) and error.is_transient):
+                    return short_attempt.result()
+        return long_attempt.result()
 
     def wait_for_retry(self, error: TailfoldError) -> bool:
         self._has_timed_out |= isinstance(error.__cause__, TimeoutError)
         return super().wait_for_retry(error)
+
+
+def _start_thread(function: Callable[[], _Result]) -> futures.Future[_Result]:
+    """Unlike an executor's thread, this one does not delay the exit of the process."""
+    future: futures.Future[_Result] = futures.Future()
+
+    def run_function() -> None:
+        try:
+            future.set_result(function())
+        except Exception as error:
+            future.set_exception(error)
+
+    threading.Thread(target=run_function, daemon=True).start()
+    return future
 
 
 def parse_lines(body: bytes) -> list[dict[str, Any]]:
@@ -158,6 +188,11 @@ class Transport:
                 yield lines
             if partial_line or response.length:
                 raise http.client.IncompleteRead(partial_line)
+
+    def open_stream(self, path: str, timeout_s: float | None) -> Iterator[list[dict[str, Any]]]:
+        """Like `stream_lines`, and returns only after the response has begun."""
+        stream = self.stream_lines(path, timeout_s)
+        return chain([next(stream, [])], stream)
 
     def _pop_idle_connection(self) -> _IdleConnection | None:
         try:

@@ -29,7 +29,7 @@ use crate::{
     access::Caller,
     error::ApiError,
     extract::{AppPath, Path, Query, WorkloadPath},
-    idempotency_key::IdempotencyKey,
+    idempotency_key::{IdempotencyKey, check_retry_age},
     key_detector::KeyDetector,
     lines::{AppendLine, Encoding, LineDecoder, LineEncoder},
 };
@@ -140,6 +140,7 @@ pub(super) async fn append_input(
         }
         let call = (parameters.authorize_wait(&caller, scope)?, parameters.encoding);
         let app = caller.authorize_workload(Action::Append, &path).await?;
+        check_retry_age(&caller.gateway.client, request.headers())?;
         let idempotency_key = match IdempotencyKey::from_headers(request.headers())? {
             Some(key) => {
                 let gateway = &caller.gateway;
@@ -260,6 +261,7 @@ pub(super) async fn append_lines(
                 "the Idempotency-Key header covers one record; put `idempotency_key` in each line";
             return Err(ApiError::new_invalid(message));
         }
+        check_retry_age(&caller.gateway.client, request.headers())?;
         let body =
             caller.read_body(&path.app, request, "the request body", MAX_LINES_BYTES).await?;
         let mut keys = Vec::new();

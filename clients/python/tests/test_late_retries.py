@@ -1,0 +1,84 @@
+"""Retries that follow another release, or that can outlast their idempotency key."""
+
+import json
+from collections.abc import Callable, Iterator
+
+import pytest
+from conftest import COUNTER_MODULE, wait_until
+
+from tailfold import Client, TailfoldError
+
+MODULE = COUNTER_MODULE.read_bytes()
+
+
+def fail_first_change(
+    monkeypatch: pytest.MonkeyPatch,
+    client: Client,
+    before_retry: Callable[[], object],
+    *,
+    is_delivered: bool,
+) -> None:
+    """Makes the first request other than a read fail with an unknown outcome."""
+    send_request = client._transport.send_request
+
+    def break_connection(method: str, *arguments: object, **options: object) -> bytes:
+        if method == "GET":
+            return send_request(method, *arguments, **options)
+        monkeypatch.setattr(client._transport, "send_request", send_request)
+        if is_delivered:
+            send_request(method, *arguments, **options)
+        before_retry()
+        raise TailfoldError("connection_failed", "the gateway has stopped")
+
+    monkeypatch.setattr(client._transport, "send_request", break_connection)
+
+
+@pytest.mark.parametrize("is_delivered", [False, True])
+@pytest.mark.parametrize("method", ["deploy", "promote"])
+def test_a_retried_release_undoes_no_later_one(
+    client: Client, app: str, monkeypatch: pytest.MonkeyPatch, method: str, is_delivered: bool
+) -> None:
+    client.deploy(app, MODULE, gas_per_input=10**7, canary_key="a")
+
+    def deploy_canary() -> None:
+        client.deploy(app, MODULE, gas_per_input=10**8, canary_key="b")
+
+    def send_release() -> int:
+        return client.deploy(app, MODULE) if method == "deploy" else client.promote(app)
+
+    fail_first_change(monkeypatch, client, deploy_canary, is_delivered=is_delivered)
+    if is_delivered:
+        assert send_release() == 3
+    else:
+        with pytest.raises(TailfoldError, match="no longer the latest"):
+            send_release()
+    deployments = json.loads(client._send_request("GET", f"/v1/apps/{app}/deployments"))
+    assert len(deployments) == 3 + is_delivered
+    assert deployments[-1]["canary"]
+
+
+@pytest.fixture
+def short_key_lifetime(client: Client) -> Iterator[None]:
+    def set_lifetime(lifetime: str) -> None:
+        body = json.dumps({"idempotency_key_lifetime": lifetime, "confirm_deletion": True})
+        client._send_request("PUT", "/v1/retention", body.encode())
+
+    set_lifetime("1s")
+    yield
+    set_lifetime("24h")
+
+
+@pytest.mark.usefixtures("short_key_lifetime")
+@pytest.mark.parametrize("method", ["append", "call"])
+def test_no_retry_outlasts_its_idempotency_key(
+    client: Client, app: str, monkeypatch: pytest.MonkeyPatch, method: str
+) -> None:
+    def wait_for_expiry() -> None:
+        receipt = client.append(app, "m", b"probe", "probe")
+        wait_until(lambda: client.append(app, "m", b"probe", "probe") != receipt)
+
+    fail_first_change(monkeypatch, client, wait_for_expiry, is_delivered=True)
+    with pytest.raises(TailfoldError, match="idempotency_key_lifetime") as failure:
+        getattr(client, method)(app, "m", b"x")
+    assert failure.value.outcome == "unknown"
+    assert [record.data for record in client.read_inputs(app, "m")].count(b"x") == 1
