@@ -2,9 +2,10 @@
 //!
 //! In line formats, LF and CRLF end a line, blank lines are skipped, and a byte order mark is not
 //! part of a record. No other byte changes. Input that would be split at the wrong points
-//! (CR line endings, UTF-16, binary or compressed data or indented JSON) is refused.
+//! (CR line endings, UTF-16, binary or compressed data, indented JSON or wrapped base64) is refused.
 
 mod repeatable_file;
+mod wrapped_base64;
 
 use std::{
     fs::File,
@@ -18,7 +19,7 @@ use base64::prelude::*;
 use serde::de::IgnoredAny;
 use tailfold_protocol::{limits::MAX_RECORD_BYTES, text::strip_byte_order_mark};
 
-use self::repeatable_file::RepeatableFile;
+use self::{repeatable_file::RepeatableFile, wrapped_base64::WrapDetector};
 
 /// Leaves room for a record of the maximum size in base64 or as an escaped JSON string.
 const MAX_LINE_BYTES: usize = 8 * MAX_RECORD_BYTES;
@@ -53,6 +54,7 @@ pub struct RecordReader {
     format: RecordFormat,
     line: Vec<u8>,
     decoded: Vec<u8>,
+    wrap_detector: WrapDetector,
     line_number: u64,
     position_bytes: u64,
 }
@@ -96,8 +98,17 @@ impl RecordReader {
 
     fn new(source: Source, name: String, format: RecordFormat) -> Self {
         let source = BufReader::with_capacity(1 << 20, source);
-        let (line, decoded) = (Vec::new(), Vec::new());
-        Self { source, name, format, line, decoded, line_number: 0, position_bytes: 0 }
+        let (line, decoded, wrap_detector) = Default::default();
+        Self {
+            source,
+            name,
+            format,
+            line,
+            decoded,
+            wrap_detector,
+            line_number: 0,
+            position_bytes: 0,
+        }
     }
 
     /// Returns the next record and its line number, or `None` at the end. Errors name the file and
@@ -113,6 +124,7 @@ impl RecordReader {
         if self.format != RecordFormat::Base64 {
             return Ok(Some((&self.line, self.line_number)));
         }
+        self.check_wrapping().with_context(|| self.format_location())?;
         self.decoded.clear();
         let result = BASE64_STANDARD.decode_vec(self.line.trim_ascii(), &mut self.decoded);
         result.with_context(|| format!("{}: invalid base64", self.format_location()))?;
@@ -146,6 +158,20 @@ impl RecordReader {
     /// Returns whether the next `read_record` may block on the source.
     pub fn is_buffer_empty(&self) -> bool {
         !self.source.buffer().trim_ascii_start().contains(&b'\n')
+    }
+
+    /// At the first line it also scans the buffer, so that a short pipe leaves no fragment saved.
+    fn check_wrapping(&mut self) -> anyhow::Result<()> {
+        let is_first_line = matches!(self.wrap_detector, WrapDetector::Start);
+        let is_last_line = || self.source.fill_buf().is_ok_and(<[u8]>::is_empty);
+        let is_wrapped = self.wrap_detector.add_line(&self.line, is_last_line)
+            || (is_first_line && self.wrap_detector.scan_buffer(self.source.buffer()));
+        ensure!(
+            !is_wrapped,
+            "the input is base64 that is wrapped at 76 or 64 columns; encode each record on one line (`base64 -w0`), \
+             or, if each line is a record, add a space to the end of the first line"
+        );
+        Ok(())
     }
 
     fn read_whole_input(&mut self) -> anyhow::Result<bool> {
@@ -217,14 +243,8 @@ fn is_compressed(first_line: &[u8]) -> bool {
 
 /// Returns whether `line`, with its ending, opens a JSON object or array that the next line continues.
 fn starts_multiline_json(line: &[u8]) -> bool {
-    match line.trim_ascii() {
-        // Ordinary records need no parse.
-        [b'{', .., b'}'] | [b'[', .., b']'] => false,
-        [b'{' | b'[', ..] if line.ends_with(b"\n") => {
-            serde_json::from_slice::<IgnoredAny>(line).is_err_and(|error| error.is_eof())
-        }
-        _ => false,
-    }
+    matches!(line.trim_ascii_start(), [b'{' | b'[', .., b'\n'])
+        && serde_json::from_slice::<IgnoredAny>(line).is_err_and(|error| error.is_eof())
 }
 
 #[cfg(test)]
@@ -278,6 +298,9 @@ mod tests {
             (b"[ {\n  \"a\" : 1\n} ]", "several lines"),
             (b"[{\"a\": 1},\n {\"a\": 2}]", "several lines"),
             (b"{ \"a\": 1\n, \"b\": 2 }", "several lines"),
+            (b"{\"a\":{\"b\":1}\n,\"c\":2}", "several lines"),
+            (b"[[1,2]\n,[3,4]]", "several lines"),
+            (b"{\"a\":{\"b\":1}\r\n}\r\n", "several lines"),
             (b"a\0\n\0", "UTF-16"),
             (b"\0a\0\n", "UTF-16"),
         ] {
@@ -312,6 +335,39 @@ mod tests {
             };
             assert_eq!((result.is_ok(), record_count == line_count), (is_complete, is_complete));
         }
+    }
+
+    fn encode_lines(sizes_bytes: &[usize]) -> String {
+        sizes_bytes.iter().map(|size| BASE64_STANDARD.encode(vec![7; *size]) + "\n").collect()
+    }
+
+    #[test]
+    fn refuses_wrapped_base64_before_its_first_fragment() {
+        for sizes in [&[57, 57, 57, 29][..], &[48, 1], &[57, 56], &[57, 57, 3, 57, 9]] {
+            for ending in ["\n", "\r\n"] {
+                let content = encode_lines(sizes).replace('\n', ending);
+                let error = read_all(content.as_bytes(), RecordFormat::Base64).unwrap_err();
+                let message = format!("{error:#}");
+                assert!(
+                    message.contains("line 1: the input is base64 that is wrapped"),
+                    "{message}"
+                );
+            }
+        }
+        let content = encode_lines(&[57, 9]);
+        assert!(read_all(content.trim_end().as_bytes(), RecordFormat::Base64).is_err());
+    }
+
+    #[test]
+    fn accepts_base64_records_that_have_the_width_of_wrapped_lines() {
+        for sizes in
+            [&[48, 48, 48][..], &[48, 5, 48], &[48, 48, 47, 48], &[57, 57, 58], &[9, 57, 9]]
+        {
+            let records = read_all(encode_lines(sizes).as_bytes(), RecordFormat::Base64).unwrap();
+            assert_eq!(records.iter().map(Vec::len).collect::<Vec<_>>(), sizes);
+        }
+        let content = encode_lines(&[57, 57, 9]).replacen('\n', " \n", 1);
+        assert_eq!(read_all(content.as_bytes(), RecordFormat::Base64).unwrap().len(), 3);
     }
 
     #[test]

@@ -1,0 +1,52 @@
+//! Recognizes input that starts with one base64 value on several lines.
+
+/// The line widths of `base64` and MIME, and of `openssl base64` and PEM.
+const WRAP_WIDTHS: [usize; 2] = [76, 64];
+
+/// The leading lines of the input, while all are unpadded and have one of [`WRAP_WIDTHS`].
+#[derive(Clone, Copy, Default)]
+pub(super) enum WrapDetector {
+    #[default]
+    Start,
+    FullLines {
+        width: usize,
+        line_count: u64,
+    },
+    Unwrapped,
+}
+
+impl WrapDetector {
+    /// Takes a line without its ending, and returns whether it is the remainder of a wrapped value.
+    /// Records of varying sizes often match after one full line, so that must be the whole input.
+    pub(super) fn add_line(&mut self, line: &[u8], is_last_line: impl FnOnce() -> bool) -> bool {
+        let has_no_suffix = !matches!(line.last(), Some(b'=' | b' '));
+        match std::mem::replace(self, Self::Unwrapped) {
+            Self::Start if has_no_suffix && WRAP_WIDTHS.contains(&line.len()) => {
+                *self = Self::FullLines { width: line.len(), line_count: 1 };
+                false
+            }
+            Self::FullLines { width, line_count } if has_no_suffix && line.len() == width => {
+                *self = Self::FullLines { width, line_count: line_count + 1 };
+                false
+            }
+            Self::FullLines { width, line_count } if line.len() <= width => {
+                (line_count > 1 && line.len() < width) || is_last_line()
+            }
+            _ => false,
+        }
+    }
+
+    /// Returns whether the complete lines of `buffer`, which follows, end a wrapped value.
+    pub(super) fn scan_buffer(mut self, buffer: &[u8]) -> bool {
+        let mut lines = buffer.split_inclusive(|byte| *byte == b'\n').peekable();
+        while let Self::FullLines { .. } = self
+            && let Some(line) = lines.next().filter(|line| line.ends_with(b"\n"))
+        {
+            let line = line.trim_ascii_end();
+            if !line.is_empty() && self.add_line(line, || lines.peek().is_none()) {
+                return true;
+            }
+        }
+        false
+    }
+}

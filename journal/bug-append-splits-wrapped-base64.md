@@ -1,0 +1,16 @@
+# `append --format base64` split a wrapped value
+
+**Found by** a model's independent test of the command line.
+
+**Symptom.** `base64 FILE | tailfold append --format base64` saved 200 bytes as four records, and exited 0.
+
+**Cause.** Each line is a record, and `base64` wraps at 76 columns.
+
+**Fix.** Input that starts with unpadded lines of 76 or 64 columns, followed by a remainder, is refused. After only one
+full line the remainder must end the input, because records of varying sizes often start like that. A space at the end of
+the first line marks such lines as records. The buffer is scanned at the first line, so a short pipe saves nothing; a long
+one fails at the remainder. Waiting for it was rejected, because that would delay a live stream of 48-byte records.
+
+A value of exactly 57 or 48 bytes times N is byte for byte N records of that size. Those are valid, so it stays accepted.
+
+**Tests.** `refuses_wrapped_base64_before_its_first_fragment`, `accepts_base64_records_that_have_the_width_of_wrapped_lines`.
