@@ -19,9 +19,10 @@ cursor. Waiting once is not enough, because `head` reads a whole buffer and disc
 
 A reader that reads ahead of its effects, or fails while it processes the last line, can still lose lines. It must store the cursor lines itself.
 
-A model's independent test of this fix showed the loss with a socket as stdout, which Node.js uses. That is open
-(`tests/known-issues/loss-cursor-file-skips-outputs-on-socket.py`). Waiting for the socket's send queue was not tried: a
-Node.js parent reads ahead, so an empty queue would prove nothing.
+A model's independent test of this fix showed the loss with a socket as stdout, which Node.js uses. The command now also
+waits for a socket's send queue. A peer that closes with unread data empties that queue too, so the socket's error is checked.
+
+No fix is possible for a reader that reads every line and then discards some: its system calls equal those of one that processes them.
 
 ## Cost
 
@@ -29,4 +30,4 @@ Two waits of at least 0.1 ms for each batch. With `--cursor-file`, the command n
 
 ## Tests
 
-`a_cursor_file_does_not_pass_lines_that_the_reader_of_a_pipe_discards` in `crates/cli/tests/cluster/interface/cursors.rs`.
+`a_cursor_file_does_not_pass_lines_that_the_reader_of_a_pipe_discards` and its `socket` form in `crates/cli/tests/cluster/interface/cursors.rs`.

@@ -138,6 +138,31 @@ async fn a_cursor_file_does_not_pass_lines_that_the_reader_of_a_pipe_discards() 
     assert_eq!(fixture.run_command(command, "").await.get_text(), "");
 }
 
+/// Node.js gives a child process a socket pair instead of a pipe.
+#[tokio::test(flavor = "multi_thread")]
+async fn a_cursor_file_does_not_pass_lines_that_the_reader_of_a_socket_discards() {
+    let fixture = start_single_shard().await;
+    for data in ["a", "b", "c"] {
+        call_workload(&fixture, "m1", data).await;
+    }
+    let command = "subscribe echo --no-follow --cursor-file cursor";
+    let run_with_reader = async |reader_arguments: &[&str]| {
+        let sockets = <[_; 2]>::from(std::os::unix::net::UnixStream::pair().unwrap());
+        let [input, output] = sockets.map(std::os::fd::OwnedFd::from);
+        let reader = (std::process::Command::new("head").args(reader_arguments))
+            .stdin(input)
+            .stdout(Stdio::piped())
+            .spawn()
+            .unwrap();
+        fixture.run_configured_command(command, "", |child| child.stdout(output)).await.get_text();
+        String::from_utf8(reader.wait_with_output().unwrap().stdout).unwrap()
+    };
+    assert_eq!(run_with_reader(&["-1"]).await, "m1\ta\n");
+    let text = run_with_reader(&["-9"]).await;
+    assert!(text.ends_with("m1\tb\nm1\tc\n"), "{text:?}");
+    assert_eq!(run_with_reader(&["-9"]).await, "");
+}
+
 /// nginx uses HTTP/1.0 by default, and completes its own response after a regular close.
 #[tokio::test(flavor = "multi_thread")]
 async fn a_killed_gateway_resets_a_stream_that_has_no_framing() {
