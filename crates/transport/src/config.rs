@@ -28,6 +28,9 @@ pub const CLUSTER_MAP_FILE: &str = "cluster-map.json";
 pub const TOKEN_FILE: &str = "token";
 /// The version of `node.toml` and of the files beside it.
 const FORMAT_VERSION: u32 = 1;
+/// The names of the `[tuning.*]` tables. A node reads those of its role.
+const TUNING_SECTIONS: [&str; 7] =
+    ["agent", "dispatch", "gateway", "isolation", "memory", "replication", "store"];
 
 /// The content of a node's `node.toml`.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -94,6 +97,13 @@ impl NodeConfig {
         let mut config: Self = toml::from_str(&files::read_text(&path)?)
             .map_err(|error| TransportError::from_invalid_file(&path, error))?;
         files::check_format_version(&path, config.format_version, FORMAT_VERSION)?;
+        if let Some(name) =
+            config.tuning.keys().find(|name| !TUNING_SECTIONS.contains(&name.as_str()))
+        {
+            let reason =
+                format!("unknown table [tuning.{name}], expected one of {TUNING_SECTIONS:?}");
+            return Err(TransportError::from_invalid_file(&path, reason));
+        }
         config.directory = path.parent().expect("a file has a parent directory").to_owned();
         config.data_dir = config.directory.join(&config.data_dir);
         config.wal_dir = config.wal_dir.map(|path| config.directory.join(path));
@@ -135,6 +145,7 @@ impl NodeConfig {
         &self,
         section: &str,
     ) -> Result<T, TransportError> {
+        debug_assert!(TUNING_SECTIONS.contains(&section), "TUNING_SECTIONS lacks {section:?}");
         let Some(table) = self.tuning.get(section) else { return Ok(T::default()) };
         table.clone().try_into().map_err(|error| {
             TransportError::from_invalid_file(
@@ -152,5 +163,26 @@ impl NodeConfig {
         };
         table.insert(name.to_owned(), value.into());
         self.tuning.insert(section.to_owned(), table.into());
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use tailfold_protocol::Role;
+
+    use super::*;
+
+    #[test]
+    fn refuses_an_unknown_tuning_table() {
+        let directory = tempfile::tempdir().unwrap();
+        let mut config =
+            NodeConfig::new(directory.path(), "id", NodeId::new(Role::Log, 0), "a", "");
+        config.set_tuning("isolation", "max_workloads_per_application", 2);
+        config.save().unwrap();
+        NodeConfig::load(directory.path()).unwrap();
+        config.set_tuning("isolaton", "max_workloads_per_application", 2);
+        config.save().unwrap();
+        let message = NodeConfig::load(directory.path()).unwrap_err().to_string();
+        assert!(message.contains("unknown table [tuning.isolaton]"), "{message}");
     }
 }
