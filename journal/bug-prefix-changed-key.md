@@ -20,3 +20,8 @@ its line is saved and the command then fails. An input without any saved record 
 used its prefix, which release 0.3 accepted. That file's records look like removed lines. The check stays, because a refusal
 is less harmful than a duplicate, and its error now names this cause and the remedy.
 `tests/known-issues/refusal-shared-prefix-blocks-retry.py` shows it.
+
+No check of the keys can separate the two cases. Importing `[x, y]` and then `[x, z]` (a changed key) leaves the same keys and
+payloads as importing `[y]`, `[x]` and then `[x, z]` (a shared prefix). With `--key-field` a changed key also changes the
+payload, and timestamps do not show where a run began. Holding a pipe's new records until all saved ones have appeared was
+considered too. It would stall a live pipe without a message, and miss a changed first line.

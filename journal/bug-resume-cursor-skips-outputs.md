@@ -28,8 +28,8 @@ existing model test failed, because two ordinary rewinds in a row then repeated 
 
 ## Cost
 
-After a rewind, a cursor grows by about 10 to 20 characters for each shard and epoch, and has format 3,
-which release 0.3 cannot parse. `OutputPosition` is no longer `Copy`. A cursor that was taken before version 4 has no epochs, so the
+After a rewind, a cursor grows by about 10 to 20 characters for each shard and epoch.
+`OutputPosition` is no longer `Copy`. A cursor that was taken before version 4 has no epochs, so the
 second case remains for it.
 
 ## A regression: many shards
@@ -42,8 +42,8 @@ The last epoch's start time is now stored as its difference from the sequence, w
 limit is on the text's length, and an origin that directly precedes the kept epochs stays. A text that cannot fit keeps two epochs
 for each shard. Omitting all epochs there was rejected, because it would skip outputs again.
 
-Still open, with expected failures in `crates/client/src/cursor.rs`: a cursor with many shards and several rewinds loses epochs, so that a
-further rewind can repeat outputs, and release 0.3 cannot parse format 3. It also refuses trailing bytes in format 2.
+Still open, with an expected failure in `crates/client/src/cursor.rs`: a cursor with many shards and several rewinds loses epochs, so that a
+further rewind can repeat outputs.
 `keeps_the_epochs_of_one_rewind_for_any_shard_count` and `fits_a_request_line_of_8_kib_after_rewinds` test the fix.
 
 ## Tests

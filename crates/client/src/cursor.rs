@@ -1,6 +1,8 @@
 //! The position of a subscription.
 //!
 //! The text form is URL-safe base64 of `version: u8`, the fields in postcard, and a checksum.
+//! Release 0.3 has no field for epochs, and ignores a history of a shard without a position. The
+//! epochs are therefore stored as such histories, with their own checksum.
 
 use std::{collections::BTreeMap, fmt, str::FromStr};
 
@@ -15,8 +17,8 @@ use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 /// The format of release 0.1, which has only sequences.
 const FORMAT_WITHOUT_HISTORY: u8 = 1;
 const FORMAT_WITH_HISTORY: u8 = 2;
-/// Used only if a position has epochs, because release 0.3 cannot parse it.
-const FORMAT_WITH_EPOCHS: u8 = 3;
+/// Separates the padding from the encoded epochs.
+const EPOCHS_MARKER: u8 = 1;
 /// A longer text loses its oldest epochs if it then fits. It is part of a request line, which nginx
 /// limits to 8 KiB by default.
 const MAX_TEXT_LENGTH: usize = 7680;
@@ -111,25 +113,50 @@ impl Cursor {
         self
     }
 
+    /// Also covers the positions, because release 0.3 moves them and keeps the epochs.
+    fn compute_epochs_checksum(&self, content: &[u8]) -> [u8; 4] {
+        compute_checksum(&codec::encode_value(&(&self.positions, &self.histories, content)))
+    }
+
     /// Keeps the last `max_epoch_count` epochs of each shard, and the default one if it is next.
-    fn encode_text(&self, max_epoch_count: usize) -> String {
-        let mut bytes = if self.epochs.is_empty() {
-            codec::encode_value(&(
-                FORMAT_WITH_HISTORY,
-                self.scope,
-                &self.positions,
-                &self.histories,
-            ))
-        } else {
-            let mut cursor = self.clone();
-            for epochs in cursor.epochs.values_mut() {
-                let excess_count = epochs.len().saturating_sub(max_epoch_count);
-                if epochs[..excess_count] != [Epoch::default()] {
-                    epochs.drain(..excess_count);
-                }
+    fn encode_epochs(&self, max_epoch_count: usize) -> Vec<BranchId> {
+        let mut all_epochs = self.clone().toggle_relative_times().epochs;
+        for epochs in all_epochs.values_mut() {
+            let excess_count = epochs.len().saturating_sub(max_epoch_count);
+            if epochs[..excess_count] != [Epoch::default()] {
+                epochs.drain(..excess_count);
             }
-            codec::encode_value(&(FORMAT_WITH_EPOCHS, cursor.toggle_relative_times()))
-        };
+        }
+        let lists = self.positions.keys().map(|id| all_epochs.remove(id).unwrap_or_default());
+        let mut bytes = codec::encode_value(&(EPOCHS_MARKER, lists.collect::<Vec<_>>()));
+        bytes.extend(self.compute_epochs_checksum(&bytes));
+        let padding = vec![0; bytes.len().next_multiple_of(size_of::<BranchId>()) - bytes.len()];
+        ([padding, bytes].concat().chunks(size_of::<BranchId>()))
+            .map(|word| codec::decode_value(word).expect("a BranchId is any 8 bytes"))
+            .collect()
+    }
+
+    /// Returns `None` if `words` do not belong to the positions.
+    fn decode_epochs(&self, words: &[BranchId]) -> Option<BTreeMap<GroupId, Vec<Epoch>>> {
+        let bytes: Vec<_> =
+            words.iter().flat_map(codec::encode_value).skip_while(|byte| *byte == 0).collect();
+        let (content, checksum) = bytes.split_last_chunk()?;
+        if self.compute_epochs_checksum(content) != *checksum {
+            return None;
+        }
+        let (_, lists): (u8, Vec<Vec<Epoch>>) = codec::decode_value(content).ok()?;
+        let pairs = self.positions.keys().copied().zip(lists);
+        Some(pairs.filter(|(_, epochs)| !epochs.is_empty()).collect())
+    }
+
+    fn encode_text(&self, max_epoch_count: usize) -> String {
+        let mut histories = self.histories.clone();
+        if !self.epochs.is_empty() {
+            let unused_ids = (0..).map(GroupId).filter(|id| !self.positions.contains_key(id));
+            histories.extend(unused_ids.zip(self.encode_epochs(max_epoch_count)));
+        }
+        let mut bytes =
+            codec::encode_value(&(FORMAT_WITH_HISTORY, self.scope, &self.positions, histories));
         bytes.extend(compute_checksum(&bytes));
         URL_SAFE_NO_PAD.encode(bytes)
     }
@@ -144,10 +171,12 @@ impl Cursor {
             }
             (&FORMAT_WITH_HISTORY, fields) => {
                 let (scope, positions, histories) = codec::decode_value(fields).ok()?;
-                Some(Self { scope, positions, histories, epochs: BTreeMap::new() })
-            }
-            (&FORMAT_WITH_EPOCHS, fields) => {
-                codec::decode_value(fields).ok().map(Self::toggle_relative_times)
+                let mut cursor = Self { scope, positions, histories, epochs: BTreeMap::new() };
+                let unused =
+                    cursor.histories.extract_if(.., |id, _| !cursor.positions.contains_key(id));
+                let words: Vec<_> = unused.map(|(_, word)| word).collect();
+                cursor.epochs = cursor.decode_epochs(&words).unwrap_or_default();
+                Some(cursor.toggle_relative_times())
             }
             _ => None,
         }
@@ -241,7 +270,7 @@ mod tests {
                 &cursor.positions,
                 &cursor.histories,
             )),
-            codec::encode_value(&(FORMAT_WITH_EPOCHS, &cursor)),
+            decode_content(&create_rewound_cursor(3, 2)),
         ];
         tailfold_fuzz::fuzz_parser(&corpus, |bytes| {
             let text = URL_SAFE_NO_PAD.encode([bytes, &compute_checksum(bytes)].concat());
@@ -289,10 +318,26 @@ mod tests {
         assert!(cursor.to_string().parse() == Ok(cursor), "the text lost epochs");
     }
 
+    /// Returns the bytes of the text without its checksum.
+    fn decode_content(cursor: &Cursor) -> Vec<u8> {
+        let bytes = URL_SAFE_NO_PAD.decode(cursor.to_string()).unwrap();
+        bytes[..bytes.len() - 4].to_vec()
+    }
+
     #[test]
-    #[should_panic(expected = "release 0.3 cannot parse the format")]
     fn has_the_format_of_the_previous_release_after_a_rewind() {
-        let bytes = URL_SAFE_NO_PAD.decode(create_rewound_cursor(1, 1).to_string()).unwrap();
-        assert_eq!(bytes[0], FORMAT_WITH_HISTORY, "release 0.3 cannot parse the format");
+        type Fields = (u8, u32, BTreeMap<GroupId, OutputSequence>, BTreeMap<GroupId, BranchId>);
+        let cursor = create_rewound_cursor(2, 3);
+        let mut fields: Fields = codec::decode_value(&decode_content(&cursor)).unwrap();
+        assert_eq!((fields.0, &fields.2), (FORMAT_WITH_HISTORY, &cursor.positions));
+        assert!(cursor.histories.iter().all(|(shard, history)| fields.3[shard] == *history));
+
+        // Release 0.3 can pass the start of another epoch, so its cursor has none.
+        let sequence = fields.2[&GroupId(1)] + 1;
+        fields.2.insert(GroupId(1), sequence);
+        let mut bytes = codec::encode_value(&fields);
+        bytes.extend(compute_checksum(&bytes));
+        let expected = Cursor { positions: fields.2, epochs: BTreeMap::new(), ..cursor };
+        assert_eq!(URL_SAFE_NO_PAD.encode(bytes).parse(), Ok(expected));
     }
 }
