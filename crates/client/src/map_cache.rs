@@ -10,6 +10,8 @@ struct MapState {
     map: Arc<ClusterMap>,
     /// False while `map` is the configured one.
     is_received: bool,
+    /// See [`ClusterMap::list_revived_tokens`].
+    revived_tokens: Vec<String>,
 }
 
 #[derive(Clone)]
@@ -25,7 +27,14 @@ impl MapCache {
     pub(crate) fn new(node: Option<&NodeConfig>, map: Arc<ClusterMap>) -> Self {
         let node = node.filter(|node| node.id.role != Role::Log);
         let file = node.map(|node| (node.directory.join(CLUSTER_MAP_FILE), node.id.role));
-        Self { state: watch::Sender::new(MapState { map, is_received: false }), file }
+        Self {
+            state: watch::Sender::new(MapState {
+                map,
+                is_received: false,
+                revived_tokens: Vec::new(),
+            }),
+            file,
+        }
     }
 
     pub(crate) fn get_map(&self) -> Arc<ClusterMap> {
@@ -39,6 +48,22 @@ impl MapCache {
         state.await.expect("self owns the sender").map.clone()
     }
 
+    /// Waits for a token whose revocation this client had received and a recovery has lost.
+    pub(crate) async fn take_revived_token(&self) -> String {
+        let mut receiver = self.state.subscribe();
+        loop {
+            let mut name = None;
+            self.state.send_if_modified(|state| {
+                name = state.revived_tokens.pop();
+                false
+            });
+            match name {
+                Some(name) => return name,
+                None => receiver.changed().await.expect("self owns the sender"),
+            }
+        }
+    }
+
     pub(crate) fn publish_map(&self, map: Arc<ClusterMap>) {
         self.state.send_if_modified(|state| {
             let is_newer = !state.is_received || map.get_rank() > state.map.get_rank();
@@ -46,7 +71,10 @@ impl MapCache {
                 if !map.list_nodes(Role::Log).eq(state.map.list_nodes(Role::Log)) {
                     self.save_map(&map);
                 }
-                *state = MapState { map, is_received: true };
+                if state.is_received {
+                    state.revived_tokens.extend(map.list_revived_tokens(&state.map));
+                }
+                (state.map, state.is_received) = (map, true);
             }
             is_newer
         });

@@ -3,7 +3,7 @@
 use std::{cmp::Reverse, collections::BTreeMap};
 
 use tailfold_protocol::{
-    Error, GroupId, NodeId, Role, message::Request, replication::ReplicaStatus,
+    Error, GroupId, NodeId, Role, message::Request, metadata::Change, replication::ReplicaStatus,
 };
 
 use crate::{Client, core::Recipient};
@@ -24,14 +24,17 @@ impl ReachableReplicas {
         current.map(|(node, _)| *node).collect()
     }
 
-    /// Omits the replicas that an earlier override has abandoned.
+    /// Omits the replicas that an earlier override has abandoned. A node before release 0.4 reports
+    /// neither its `last_position` nor its `override_count`.
     fn list_latest_history(
         &self,
         group: GroupId,
     ) -> impl Iterator<Item = &(NodeId, ReplicaStatus)> {
         let replicas = self.0.get(&group).into_iter().flatten();
         let max_count = replicas.clone().map(|(_, replica)| replica.override_count).max();
-        replicas.filter(move |(_, replica)| Some(replica.override_count) == max_count)
+        replicas.filter(move |(_, replica)| {
+            Some(replica.override_count) == max_count || replica.last_position.is_none()
+        })
     }
 
     /// Returns for each node the number of groups in which no other has more entries.
@@ -100,6 +103,22 @@ impl Client {
         results
     }
 
+    /// Repeats each revocation that this client had received, and that a recovery of the metadata group
+    /// lost because the client was frozen or cut off. Never returns.
+    pub async fn revoke_revived_tokens(&self) {
+        loop {
+            let change = Change::RevokeToken {
+                name: self.get_driver(GroupId(0)).map_cache.take_revived_token().await,
+            };
+            while let Err(error) = self.apply_change(change.clone(), None).await {
+                tracing::warn!(%error, ?change, "cannot repeat a lost revocation");
+                if !matches!(error, Error::Unavailable(_) | Error::OutcomeUnknown(_)) {
+                    break;
+                }
+            }
+        }
+    }
+
     async fn fetch_reachable_replicas(&self) -> ReachableReplicas {
         let (client, map) = (self.with_status_timeout(), self.get_cluster_map());
         let responses: Vec<_> = map
@@ -124,7 +143,7 @@ mod tests {
     use super::*;
 
     /// Node N has applied less than node N - 1, and its log ends at `last_indexes[N]`.
-    fn check_last_node(last_indexes: [Option<u64>; 2]) -> Result<(), Error> {
+    fn check_last_node(last_indexes: [Option<u64>; 2], override_count: u32) -> Result<(), Error> {
         let (group, term) = (GroupId(0), Term(2));
         let replicas = (0..).zip(last_indexes).map(|(node_index, last_index)| {
             let replica = ReplicaStatus {
@@ -141,7 +160,7 @@ mod tests {
                 conflict_index: None,
                 remote_file_count: 0,
                 last_position: last_index.map(|index| LogPosition { term, index: LogIndex(index) }),
-                override_count: 0,
+                override_count: last_index.map_or(0, |_| override_count),
                 has_lost_data: false,
                 is_catching_up: false,
             };
@@ -157,9 +176,15 @@ mod tests {
 
     #[test]
     fn names_another_survivor_only_if_every_log_end_is_known() {
-        assert!(check_last_node([Some(8), Some(7)]).is_err());
+        assert!(check_last_node([Some(8), Some(7)], 0).is_err());
         for last_indexes in [[Some(7), Some(8)], [None, None], [Some(7), None], [None, Some(8)]] {
-            assert_eq!(check_last_node(last_indexes), Ok(()), "{last_indexes:?}");
+            for override_count in [0, 1] {
+                assert_eq!(
+                    check_last_node(last_indexes, override_count),
+                    Ok(()),
+                    "{last_indexes:?}"
+                );
+            }
         }
     }
 }

@@ -93,7 +93,7 @@ impl RaftNode {
     }
 
     pub(crate) fn can_campaign(&self) -> bool {
-        self.is_participating() && self.is_in_electorate()
+        self.is_participating() && self.is_in_electorate() && !self.is_superseded()
     }
 
     /// Returns the position that a candidate's log must reach. A node that has no vote in its own log
@@ -206,7 +206,12 @@ impl RaftNode {
             self.cast_vote(term, from);
         }
         let (committed, disk) = (self.log.get_committed_position(), self.restart.get_disk_state());
-        let response = VoteResponse { is_pre_vote, is_granted, committed, disk };
+        let has_unrecorded_confirmation = self.has_unrecorded_confirmation();
+        if has_unrecorded_confirmation && is_granted && !is_pre_vote {
+            self.record_confirmation(Term(term.0 - 1));
+        }
+        let response =
+            VoteResponse { is_pre_vote, is_granted, committed, disk, has_unrecorded_confirmation };
         let term = if is_granted { term } else { self.voting.term };
         self.send_in_term(from, term, RaftBody::VoteResponse(response));
     }
@@ -217,7 +222,7 @@ impl RaftNode {
         term: Term,
         response: VoteResponse,
     ) {
-        let VoteResponse { is_pre_vote, is_granted, committed, disk } = response;
+        let VoteResponse { is_pre_vote, is_granted, committed, disk, .. } = response;
         let Role::Candidate(election) = &mut self.role else { return };
         let is_vote_of_term = is_granted && !is_pre_vote && term == self.voting.term;
         if let Some(suspended) = election.suspended.take_if(|_| is_vote_of_term) {
@@ -237,6 +242,9 @@ impl RaftNode {
             self.commit_through(committed.index);
         }
         if is_granted && is_current && !self.is_contradicted_by_witness(from, committed) {
+            if response.has_unrecorded_confirmation && !is_pre_vote {
+                self.record_confirmation(Term(term.0 - 1));
+            }
             self.count_vote(from, disk);
         }
     }

@@ -217,12 +217,24 @@ impl RaftNode {
         {
             *contact_ticks += u32::from(std::mem::take(has_new_message));
             if *contact_ticks > 2 * timeouts.quorum_ticks {
-                self.conflict = Some(Conflict::Confirmed { index: *index });
-                // The lost history can have committed any of the entries, so the export includes all.
-                self.commit_through(self.log.get_last_position().index);
-                self.become_follower(self.voting.term, None);
-                self.outbox.request_write();
+                let index = *index;
+                self.confirm_conflict(index);
             }
+        }
+    }
+
+    fn confirm_conflict(&mut self, index: LogIndex) {
+        self.conflict = Some(Conflict::Confirmed { index });
+        // The lost history can have committed any of the entries, so the export includes all.
+        self.commit_through(self.log.get_last_position().index);
+        self.become_follower(self.voting.term, None);
+        self.outbox.request_write();
+    }
+
+    /// Stops taking part for good, because the caller knows that the group has left this history.
+    pub fn freeze_history(&mut self) {
+        if self.get_conflict_index().is_none() {
+            self.confirm_conflict(self.get_commit_index());
         }
     }
 

@@ -11,10 +11,10 @@
 //! - At most one proof exists for an id: the mark of one host, or one unredeemed stop token.
 
 use tailfold_protocol::{
-    LogIndex, NodeId,
+    LogIndex, NodeId, Term,
     replication::{
-        DiskState, GroupMessage, Membership, MembershipVersion, RaftBody, RaftMessage, ReplicaId,
-        RestartMessage, VoteKind, VoteRequest, VoteResponse,
+        DiskState, EntryKind, GroupMessage, Membership, MembershipVersion, RaftBody, RaftMessage,
+        ReplicaId, RestartMessage, VoteKind, VoteRequest, VoteResponse,
     },
 };
 
@@ -54,6 +54,11 @@ pub(crate) struct Restart {
     next_id: ReplicaId,
     data_loss: Option<DataLoss>,
     id_status: IdStatus,
+    /// The last term before an election in which a disk that an operator has confirmed can vote.
+    confirmation_term: Option<Term>,
+    is_superseded: bool,
+    /// See [`RaftNode::set_settled_override_count`].
+    pub settled_override_count: u32,
 }
 
 /// A mark proves that an id has forgotten nothing, but its node can have rejoined on another host.
@@ -97,6 +102,8 @@ pub enum UnconfirmedReason {
         index: LogIndex,
     },
     Stopping,
+    /// The caller knows of an override that the log lacks.
+    Superseded,
     /// The replica stopped cleanly, and `holder` has not yet redeemed its token.
     AwaitingHolder {
         holder: NodeId,
@@ -153,6 +160,9 @@ impl RaftNode {
                 next_id,
                 data_loss: state.data_loss,
                 id_status: IdStatus::Unverified,
+                confirmation_term: None,
+                is_superseded: false,
+                settled_override_count: u32::MAX,
             },
             clean_stop: CleanStop::new(state.stop_tokens),
             generations: Generations::new(state.generation, state.peer_generations),
@@ -375,6 +385,8 @@ impl RaftNode {
             UnconfirmedReason::Conflict { index }
         } else if self.is_stopping() {
             UnconfirmedReason::Stopping
+        } else if self.restart.is_superseded {
+            UnconfirmedReason::Superseded
         } else if let Some(holder) = self.clean_stop.find_pending_holder() {
             UnconfirmedReason::AwaitingHolder { holder }
         } else if self.restart.data_loss.is_some() {
@@ -408,6 +420,35 @@ impl RaftNode {
         if !(self.is_stopping() || is_rejoining || is_confirmed) {
             self.restart.data_loss = None;
             self.assume_id(voter);
+            self.record_confirmation(self.voting.term);
+        }
+    }
+
+    pub(crate) fn record_confirmation(&mut self, term: Term) {
+        self.restart.confirmation_term = Some(term);
+    }
+
+    /// Returns whether an operator has confirmed this disk or one that elected this replica, and no
+    /// command of a later term has committed. A leader's first command then records the possible rewind.
+    pub fn has_unrecorded_confirmation(&self) -> bool {
+        let Some(term) = self.restart.confirmation_term else { return false };
+        let log = self.get_log();
+        let indexes = (log.get_base().index.0 + 1..=self.get_commit_index().0).rev();
+        let entries = indexes.filter_map(|index| log.get_entry(LogIndex(index)));
+        log.get_base().term <= term
+            && (entries.take_while(|entry| entry.term > term))
+                .all(|entry| entry.kind != EntryKind::Command || entry.data.is_empty())
+    }
+
+    pub fn is_superseded(&self) -> bool {
+        self.restart.is_superseded
+    }
+
+    /// While `is_superseded`, the replica neither leads nor campaigns.
+    pub fn set_superseded(&mut self, is_superseded: bool) {
+        self.restart.is_superseded = is_superseded;
+        if is_superseded {
+            self.step_down();
         }
     }
 
@@ -419,7 +460,7 @@ impl RaftNode {
             return Err(OverrideError::Stopping);
         }
         self.retire_id();
-        (self.restart.data_loss, self.conflict) = (None, None);
+        (self.restart.data_loss, self.conflict, self.restart.is_superseded) = (None, None, false);
         self.cast_vote(self.voting.term + 1, self.voting.replica);
         let voters = vec![self.voting.replica];
         self.become_leader(Some(Recovery {
@@ -448,6 +489,7 @@ pub fn answer_for_absent_replica(
                 is_granted: true,
                 committed: Default::default(),
                 disk: DiskState::Absent,
+                has_unrecorded_confirmation: false,
             });
             GroupMessage::Raft {
                 generation: 0,

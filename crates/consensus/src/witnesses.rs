@@ -23,6 +23,21 @@ impl RaftNode {
         self.placed_peers.extend(placement.iter().filter(|node| **node != own_node));
     }
 
+    /// Sets the highest override count after which the group can have gained voters. A sole voter that
+    /// has had no witnesses, and gains some by this, repeats its recovery.
+    pub fn set_settled_override_count(&mut self, count: u32) {
+        let was_exempt = self.is_unsettled_survivor();
+        self.restart.settled_override_count = count;
+        if was_exempt && !self.list_witnesses().is_empty() {
+            self.repeat_sole_recovery();
+        }
+    }
+
+    /// Returns whether the placement can still name the nodes that an override has declared lost.
+    fn is_unsettled_survivor(&self) -> bool {
+        self.get_override_count() > self.restart.settled_override_count && self.is_sole_voter_node()
+    }
+
     /// Sets whether a later placement can still arrive, which suspends recoveries but not elections.
     pub fn set_awaits_placement(&mut self, awaits_placement: bool) {
         self.awaits_placement = awaits_placement;
@@ -47,8 +62,7 @@ impl RaftNode {
 
     /// Returns the nodes outside the electorate whose votes a recovery needs.
     pub fn list_witnesses(&self) -> Vec<NodeId> {
-        // The placement still names the nodes that the override has declared lost.
-        if self.is_sole_voter_node() && self.get_override_count() > 0 {
+        if self.is_unsettled_survivor() {
             return Vec::new();
         }
         let electorate = self.list_electorate();

@@ -16,7 +16,7 @@ use std::{
 };
 
 use tailfold_protocol::{
-    AppId, ConnectionId, DeploymentId, Error, InputOffset, LogIndex, MonotonicTime, Role,
+    AppId, ConnectionId, DeploymentId, Error, GroupId, InputOffset, LogIndex, MonotonicTime, Role,
     Timestamp,
     access::{Action, Scope},
     cluster::ClusterMap,
@@ -44,8 +44,8 @@ pub struct Metadata {
     store: GroupStore,
     initial_map: Arc<ClusterMap>,
     has_proposed_initialization: bool,
-    /// No expiry is proposed earlier, so that one proposal has time to commit.
-    next_expiry_proposal_at: MonotonicTime,
+    /// The leader proposes no change of its own earlier, so that one proposal has time to commit.
+    next_own_proposal_at: MonotonicTime,
     has_unapplied_recovery: bool,
     is_time_advance_requested: bool,
     leading_since: MonotonicTime,
@@ -72,7 +72,7 @@ impl Metadata {
             store,
             initial_map,
             has_proposed_initialization: false,
-            next_expiry_proposal_at: MonotonicTime(0),
+            next_own_proposal_at: MonotonicTime(0),
             has_unapplied_recovery: false,
             is_time_advance_requested: false,
             leading_since: MonotonicTime(0),
@@ -179,21 +179,27 @@ impl Metadata {
         can_answer.then(|| self.answer_read(session, request.clone()).ok())?
     }
 
-    /// Proposes the removal of expired tokens, and returns the time of the next check.
-    fn expire_tokens(&mut self, context: &mut Context<'_>) -> Option<MonotonicTime> {
+    /// Proposes the removal of expired tokens or else the settlement of the group's own override, and
+    /// returns the time of the next check.
+    fn propose_own_change(&mut self, context: &mut Context<'_>) -> Option<MonotonicTime> {
         let (expiry, now) =
-            (tokens::find_next_expiry(self.get_cluster_map()?)?, context.now.monotonic);
-        if let Some(time) = context.consensus.get_majority_time(context.now)
-            && time >= expiry
-            && now >= self.next_expiry_proposal_at
-            && context.consensus.can_propose()
+            (tokens::find_next_expiry(self.get_cluster_map()?), context.now.monotonic);
+        let settlement = context.find_override_settlement();
+        if expiry.is_none() && settlement.is_none() {
+            return None;
+        }
+        if now >= self.next_own_proposal_at
+            && let Some(time) = get_proposal_time(context)
+            && let Some(change) = expiry
+                .is_some_and(|expiry| time >= expiry)
+                .then_some(Change::ExpireTokens)
+                .or(settlement)
         {
             // The ids of clients are random, so they do not collide with a time.
             let (change_id, actor) = (time.0 as u128, context.node.to_string());
-            let (change, expected) = (Change::ExpireTokens, None);
-            let command = Command::Change { change_id, actor, time, change, expected };
+            let command = Command::Change { change_id, actor, time, change, expected: None };
             context.consensus.propose_entry(encode_stored(&command).into());
-            self.next_expiry_proposal_at = now + EXPIRY_CHECK_INTERVAL;
+            self.next_own_proposal_at = now + EXPIRY_CHECK_INTERVAL;
         }
         Some(now + EXPIRY_CHECK_INTERVAL)
     }
@@ -295,6 +301,7 @@ fn authorize_request(
                 }
                 Change::RecordRecovery { .. }
                 | Change::RestoreDeployment { .. }
+                | Change::SettleOverride { .. }
                 | Change::CompleteShardReport { .. } => {
                     if peer.role != Role::Log {
                         return Err(Error::PermissionDenied(
@@ -369,6 +376,13 @@ impl Service for Metadata {
         self.state.has_unique_times().then_some(self.state.time)
     }
 
+    fn is_superseded(&self, map: &ClusterMap, _group: GroupId, override_count: u32) -> bool {
+        self.state.metadata.as_ref().is_some_and(|metadata| {
+            override_count == metadata.override_count
+                && map.override_count > metadata.map.override_count
+        })
+    }
+
     fn request_time_advance(&mut self) {
         self.is_time_advance_requested = true;
     }
@@ -425,7 +439,7 @@ impl Service for Metadata {
             context.consensus.propose_entry(encode_stored(&Command::AdvanceTime { time }).into());
         }
         if self.state.metadata.is_some() || self.has_proposed_initialization {
-            return self.expire_tokens(context);
+            return self.propose_own_change(context);
         } else if !context.consensus.can_propose() {
             return Some(context.now.monotonic + RETRY_INTERVAL);
         }

@@ -10,7 +10,7 @@ use std::{sync::Arc, time::Duration};
 use serde::{Deserialize, Serialize};
 use tailfold_protocol::{
     AppId, Error, GroupId, Timestamp,
-    cluster::{Application, ClusterMap},
+    cluster::{Application, ClusterMap, RecoveredTokens},
     codec::encode_stored,
     deployment::Deployment,
     metadata::{Change, LostDirective},
@@ -39,6 +39,10 @@ impl Metadata {
         let Some(metadata) = &self.state.metadata else { return false };
         let (override_count, map) = (context.consensus.get_override_count(), context.cluster_map);
         let is_overridden = override_count != metadata.override_count;
+        let is_collecting_maps = context.now.monotonic < self.leading_since + MAP_COLLECTION_DELAY;
+        if is_collecting_maps && context.consensus.has_unrecorded_confirmation() {
+            return true;
+        }
         if !(is_overridden || map.get_rank() > metadata.map.get_rank())
             || self.has_unapplied_recovery
             || map.active_version < FormatVersion::OLDEST_LIVE
@@ -46,7 +50,7 @@ impl Metadata {
             return false;
         }
         let must_wait = if is_overridden {
-            context.now.monotonic < self.leading_since + MAP_COLLECTION_DELAY
+            is_collecting_maps
         } else {
             // The cluster has left this history, which would pass for the later one after a recovery.
             map.override_count > metadata.map.override_count || map.version <= metadata.map.version
@@ -85,6 +89,8 @@ impl MetadataState {
         let description =
             format!("recovered the metadata group from {source} map, version {}", map.version);
         if has_ranks {
+            let token_hashes = map.tokens.keys().copied().collect();
+            map.recovered_tokens = RecoveredTokens { map_version: map.version, token_hashes };
             map.version = cached.version.max(self.map.version);
             map.active_version = cached.active_version.max(self.map.active_version);
             map.override_count += u32::from(is_overridden);

@@ -118,6 +118,11 @@ impl MetadataState {
             Change::RestoreDeployment { app, deployment, .. } => {
                 self.restore_deployment(&mut map, *app, deployment)
             }
+            Change::SettleOverride { group, override_count } => {
+                let count = map.settled_override_counts.entry(*group).or_default();
+                *count = (*count).max(*override_count);
+                format!("{} has voters of its placement again", group.describe_group())
+            }
             Change::CompleteShardReport { shard, recovered_at, lost_directives } => {
                 self.complete_shard_report(&mut map, *shard, *recovered_at, lost_directives)
             }

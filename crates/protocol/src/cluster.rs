@@ -58,6 +58,20 @@ pub struct ClusterMap {
     /// latest recovery.
     #[serde(default, with = "crate::version::since_v4")]
     pub unreported_shards: BTreeSet<GroupId>,
+    /// For each group, the override count of its latest membership that had several voters or matched
+    /// its placement. A sole voter with a higher count has not regrown since its override.
+    #[serde(default, with = "crate::version::since_v4")]
+    pub settled_override_counts: BTreeMap<GroupId, u32>,
+    /// Empty in a map without tokens.
+    #[serde(default, with = "crate::version::since_v4")]
+    pub recovered_tokens: RecoveredTokens,
+}
+
+/// The tokens of the map from which the metadata group continued after its latest recovery.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct RecoveredTokens {
+    pub map_version: u64,
+    pub token_hashes: BTreeSet<Digest>,
 }
 
 /// Orders the maps of one cluster. A history that the cluster has left can continue on nodes that are
@@ -160,6 +174,8 @@ impl ClusterMap {
             restore_pause: None,
             override_count: 0,
             unreported_shards: BTreeSet::new(),
+            settled_override_counts: BTreeMap::new(),
+            recovered_tokens: RecoveredTokens::default(),
         }
     }
 
@@ -167,6 +183,25 @@ impl ClusterMap {
     pub fn get_rank(&self) -> MapRank {
         let Self { override_count, version, .. } = *self;
         MapRank { override_count, is_replicated: self.is_replicated(), version }
+    }
+
+    /// See [`Self::settled_override_counts`]. Before format version 4, any group can have regrown.
+    pub fn get_settled_override_count(&self, group: GroupId) -> u32 {
+        if self.active_version < FormatVersion::V4 {
+            return u32::MAX;
+        }
+        self.settled_override_counts.get(&group).copied().unwrap_or(0)
+    }
+
+    /// Returns the names of the tokens that are valid only because a recovery did not receive `earlier`,
+    /// a map with tokens that this one replaces.
+    pub fn list_revived_tokens(&self, earlier: &Self) -> Vec<String> {
+        let RecoveredTokens { map_version, token_hashes } = &self.recovered_tokens;
+        let is_missed =
+            earlier.version > *map_version && earlier.recovered_tokens != self.recovered_tokens;
+        let revoked =
+            token_hashes.iter().filter(|hash| is_missed && !earlier.tokens.contains_key(hash));
+        revoked.filter_map(|hash| Some(self.tokens.get(hash)?.name.clone())).collect()
     }
 
     /// Returns whether the metadata group has several replicas. No change makes that false again.
@@ -189,6 +224,7 @@ impl ClusterMap {
             metadata_group: self.metadata_group,
             tokens: self.tokens,
             restore_pause: None,
+            recovered_tokens: RecoveredTokens::default(),
             ..source.clone()
         }
     }
@@ -252,7 +288,7 @@ impl ClusterMap {
 
     /// Returns the map for a node or client that must not see the token hashes.
     pub fn clone_without_tokens(&self) -> Self {
-        Self { tokens: BTreeMap::new(), ..self.clone() }
+        Self { tokens: BTreeMap::new(), recovered_tokens: Default::default(), ..self.clone() }
     }
 
     /// Returns the map that the directory of a node with `role` holds. A client's states a version that

@@ -171,6 +171,11 @@ pub enum Change {
         recovered_at: Timestamp,
         lost_directives: Vec<LostDirective>,
     },
+    /// From the leader of `group`. See [`ClusterMap::settled_override_counts`].
+    SettleOverride {
+        group: GroupId,
+        override_count: u32,
+    },
     /// Like `RegisterNode`, and has no effect if a node has or had the id, or has the address.
     AddNode {
         node: NodeId,

@@ -286,6 +286,9 @@ pub struct VoteResponse {
     pub committed: LogPosition,
     #[serde(default, with = "since_v2")]
     pub disk: DiskState,
+    /// An operator has confirmed the disk, and the voter knows of no command that has committed since.
+    #[serde(default, with = "crate::version::since_v4")]
+    pub has_unrecorded_confirmation: bool,
 }
 
 /// What a voting node knows about the completeness of its data.

@@ -15,6 +15,7 @@ use tailfold_protocol::{
     codec::DecodeError,
     machine::{Executor, Network},
     message::Message,
+    metadata::Change,
     replication::ReplicaId,
 };
 use tailfold_storage::{GroupStore, StorageError};
@@ -43,6 +44,12 @@ pub trait Consensus {
 
     /// Returns how often an operator has overridden the group, which can have lost entries.
     fn get_override_count(&self) -> u32;
+
+    /// Returns whether this leadership depends on a disk that an operator has confirmed, which can have
+    /// lost entries, and no command has committed since.
+    fn has_unrecorded_confirmation(&self) -> bool {
+        false
+    }
 
     /// Returns whether a proposal would be accepted. False during a leadership transfer and while
     /// too many entries are unapplied.
@@ -106,6 +113,19 @@ pub struct Context<'a> {
     pub stored_application_count: usize,
 }
 
+impl Context<'_> {
+    /// Returns the change with which a leader reports that its group has regrown after an override, unless
+    /// the map has it.
+    pub fn find_override_settlement(&self) -> Option<Change> {
+        let (map, group) = (self.cluster_map, self.group);
+        let override_count = self.consensus.get_override_count();
+        let is_due = override_count > map.get_settled_override_count(group)
+            && (self.consensus.list_voters().len() > 1
+                || map.get_placement(group)?.replicas == [self.node]);
+        is_due.then_some(Change::SettleOverride { group, override_count })
+    }
+}
+
 /// A checkpoint whose state does not decode. It hands the store back to the caller.
 pub struct RestoreError {
     pub store: Box<GroupStore>,
@@ -149,6 +169,16 @@ pub trait Service: Send {
     /// Returns the time of the last applied entry, which increases with each one. `None` before
     /// format version 2, which has no backup.
     fn get_backup_time(&self) -> Option<Timestamp>;
+
+    /// Returns whether `map` records a later override of `group` than the applied entries do, unless
+    /// the log's `override_count` shows one that they have yet to record.
+    fn is_superseded(&self, map: &ClusterMap, group: GroupId, override_count: u32) -> bool;
+
+    /// Returns an upper bound on the timestamp of every input, or the default if there is none. It
+    /// can visit every workload.
+    fn find_last_input_time(&self) -> Timestamp {
+        Timestamp::default()
+    }
 
     /// Makes a leader propose an entry, so that the time of an idle group advances.
     fn request_time_advance(&mut self);

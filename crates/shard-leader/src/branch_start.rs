@@ -26,7 +26,9 @@ impl BranchStart {
         proposals
             .push_command(Command::BeginBranch { nonce, voters: context.consensus.list_voters() });
         let override_count = context.consensus.get_override_count();
-        if override_count != state.history.get_override_count() {
+        if override_count != state.history.get_override_count()
+            || context.consensus.has_unrecorded_confirmation()
+        {
             proposals.push_command(Command::BeginEpoch { override_count });
         }
     }

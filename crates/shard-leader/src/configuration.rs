@@ -132,10 +132,15 @@ impl ConfigurationSync {
             proposals.push_command(Command::ReviewPauses { app });
         }
         let versions = (map.version, state.history.get_rewind_time());
-        if self.synchronized_versions == versions || state.retention_map_version < report_version {
+        let settlement = context.find_override_settlement().map(RecoveryReport::Settlement);
+        if (self.synchronized_versions == versions && settlement.is_none())
+            || state.retention_map_version < report_version
+        {
             return None;
         }
-        if let Some(report) = RecoveryReport::find_unreported(context.group, state, map) {
+        if let Some(report) =
+            RecoveryReport::find_unreported(context.group, state, map).or(settlement)
+        {
             if context.now.monotonic >= self.deadline.max(self.next_report_at) {
                 self.next_report_at = context.now.monotonic + REPORT_INTERVAL;
                 match report.build_request(store, map.version) {

@@ -35,8 +35,8 @@ use std::sync::Arc;
 use tailfold_dispatch::DispatchConfig;
 use tailfold_flow_control::{ApplicationCharges, Isolation};
 use tailfold_protocol::{
-    AppId, ConnectionId, LogIndex, MonotonicTime, Timestamp, memory::MemoryCharge,
-    message::Message, version::FormatVersion,
+    AppId, ConnectionId, GroupId, LogIndex, MonotonicTime, Timestamp, cluster::ClusterMap,
+    memory::MemoryCharge, message::Message, version::FormatVersion,
 };
 use tailfold_service::{Context, Requester, RestoreError, Service, Session};
 use tailfold_shard_state::{ShardState, WorkloadTable, measure_entry};
@@ -151,6 +151,17 @@ impl Service for Shard {
 
     fn get_backup_time(&self) -> Option<Timestamp> {
         (self.state.active_version >= FormatVersion::V2).then_some(self.state.time)
+    }
+
+    fn is_superseded(&self, map: &ClusterMap, group: GroupId, override_count: u32) -> bool {
+        let history = &self.state.history;
+        override_count == history.get_override_count()
+            && map.recoveries.get(&group).copied() > history.get_rewind_time()
+    }
+
+    fn find_last_input_time(&self) -> Timestamp {
+        let workloads = self.state.workloads.iter_from(Default::default());
+        workloads.map(|(_, workload)| workload.bound_last_input_time()).max().unwrap_or_default()
     }
 
     fn request_time_advance(&mut self) {

@@ -16,6 +16,7 @@ pub enum RecoveryReport<'a> {
     Epoch(GroupId, Timestamp),
     /// A deployment that the metadata group has lost.
     Deployment(AppId, &'a Deployment),
+    Settlement(Change),
     /// The last report after the metadata group's recovery at the time.
     Completion(GroupId, Timestamp, Vec<LostDirective>),
 }
@@ -68,6 +69,7 @@ impl<'a> RecoveryReport<'a> {
     ) -> Result<MetadataRequest, Error> {
         let change = match self {
             Self::Epoch(shard, time) => Change::RecordRecovery { shard, time },
+            Self::Settlement(change) => change,
             Self::Completion(shard, recovered_at, lost_directives) => {
                 Change::CompleteShardReport { shard, recovered_at, lost_directives }
             }

@@ -62,6 +62,11 @@ impl ArrivalTimes {
         }
     }
 
+    /// Returns an upper bound on the timestamp of the last input that was recorded.
+    pub fn bound_newest_time(&self) -> Timestamp {
+        self.started_at.saturating_add(RESOLUTION)
+    }
+
     /// Returns a lower bound on the timestamp of the oldest waiting input, if it was recorded.
     pub fn find_oldest_time(&self) -> Option<Timestamp> {
         let time = self.earlier.as_ref().map_or(self.started_at, |ranges| ranges[0].started_at);

@@ -140,6 +140,13 @@ impl Workload {
         self.has_waiting_inputs().then(find_time)
     }
 
+    /// Returns an upper bound on the timestamp of the last input. Before format version 3, it covers
+    /// only the first of the waiting inputs.
+    pub fn bound_last_input_time(&self) -> Timestamp {
+        let waiting = self.has_waiting_inputs().then(|| self.arrival_times.bound_newest_time());
+        self.last_progress_at.max(waiting.unwrap_or_default())
+    }
+
     /// Assigns the next input offset.
     #[inline]
     pub(crate) fn add_input(&mut self, time: Timestamp, version: FormatVersion) -> InputOffset {

@@ -9,7 +9,7 @@ use std::{
 use serde::Serialize;
 use tailfold_client::ClusterStatus;
 use tailfold_protocol::{
-    GroupId, NodeId, Timestamp,
+    GroupId, NodeId, Role, Timestamp,
     deployment::MigrationVerdict,
     replication::ReplicaStatus,
     shard::WorkloadInfo,
@@ -155,11 +155,62 @@ pub(super) fn diagnose_cluster(status: &ClusterStatus, now: Timestamp) -> Vec<Pr
         .collect();
     problems
         .splice(..0, status.log_nodes.keys().filter_map(|node| diagnose_conflicts(status, *node)));
+    problems.splice(..0, diagnose_rival_leaders(status));
     let last_divergence_at =
         status.shards.iter().flatten().filter_map(|shard| shard.last_divergence_at).max();
     problems.extend(last_divergence_at.and_then(|time| diagnose_divergence(time, now)));
     problems.extend(status.log_nodes.keys().flat_map(|node| diagnose_log_node(status, *node)));
+    problems.extend(diagnose_replica_counts(status));
     problems
+}
+
+/// A deposed leader that has not yet heard of its successor is that one's voter, and the reverse.
+fn diagnose_rival_leaders(status: &ClusterStatus) -> Option<Problem> {
+    let mut leaders_by_group = BTreeMap::<_, Vec<_>>::new();
+    for (node, replica) in list_replicas(status) {
+        if replica.leader == Some(node) {
+            leaders_by_group.entry(replica.group).or_default().push((node, replica));
+        }
+    }
+    leaders_by_group.retain(|_, leaders| {
+        let lacks_voter = |replica: &ReplicaStatus, node| {
+            !replica.voters.contains(node) && !replica.rejoining_voters.contains(node)
+        };
+        leaders.iter().any(|(_, own)| leaders.iter().any(|(other, _)| lacks_voter(own, other)))
+            && leaders.len() > 1
+    });
+    let groups = Vec::from_iter(leaders_by_group.keys().map(|group| group.describe_group()));
+    let nodes = BTreeSet::from_iter(leaders_by_group.values().flatten().map(|(node, _)| *node));
+    (!groups.is_empty()).then(|| {
+        Problem::new(
+            format!(
+                "Several nodes lead {} with different voters: {}.",
+                format_list(&groups),
+                format_list(&Vec::from_iter(nodes))
+            ),
+            "Stop the nodes that started from an old disk or that an override has replaced, and restore the \
+             network between the log nodes. Then follow \"Forked history\" in docs/operations.md.",
+        )
+    })
+}
+
+/// A cluster with fewer log nodes than its replica count has fewer replicas by design.
+fn diagnose_replica_counts(status: &ClusterStatus) -> Option<Problem> {
+    let map = &status.cluster_map;
+    let active_count = map.list_nodes(Role::Log).filter(|(_, info)| !info.is_draining).count();
+    let expected_count = active_count.min(map.replica_count.into());
+    let is_incomplete = |group: &GroupId| {
+        map.get_placement(*group).is_some_and(|placed| placed.replicas.len() < expected_count)
+    };
+    let groups =
+        Vec::from_iter(map.list_groups().filter(is_incomplete).map(GroupId::describe_group));
+    (!groups.is_empty()).then(|| {
+        Problem::new(
+            format!("Fewer than {expected_count} replicas are placed for {}.", format_list(&groups)),
+            "Wait until the replicas are added. That needs running log nodes with free disk space, and a \
+             majority of the metadata group.",
+        )
+    })
 }
 
 /// Every agent is a home agent of some shard, whose leader keeps a lease with it also while idle.
@@ -344,7 +395,70 @@ pub fn format_list(items: &[impl Display]) -> String {
 
 #[cfg(test)]
 mod tests {
+    use tailfold_client::LogNodeStatus;
+    use tailfold_protocol::{
+        LogIndex, Term,
+        cluster::{ClusterMap, NodeInfo},
+        replication::LaneStatus,
+    };
+
     use super::*;
+
+    /// Node N reports `views[N]` for the metadata group: its leader and its voters. The placement has
+    /// `placed_count` nodes.
+    fn list_causes(views: &[(u32, &[u32])], placed_count: u32) -> Vec<String> {
+        let create_id = |index| NodeId::new(Role::Log, index);
+        let mut map = ClusterMap::new(1, 3, Default::default());
+        map.metadata_group.replicas = (0..placed_count).map(create_id).collect();
+        let mut log_nodes = BTreeMap::new();
+        for (node, (leader, voters)) in (0..).map(create_id).zip(views) {
+            let replica = ReplicaStatus {
+                group: GroupId::METADATA,
+                term: Term(2),
+                leader: Some(create_id(*leader)),
+                voters: voters.iter().copied().map(create_id).collect(),
+                applied_index: LogIndex(5),
+                unconfirmed_reason: None,
+                corruption: None,
+                decode_failure: None,
+                rejoining_voters: Vec::new(),
+                stalled_voters: Vec::new(),
+                conflict_index: None,
+                remote_file_count: 0,
+                last_position: None,
+                override_count: 0,
+                has_lost_data: false,
+                is_catching_up: false,
+            };
+            let lanes = vec![LaneStatus {
+                degradations: Vec::new(),
+                available_disk_bytes: u64::MAX,
+                replicas: vec![replica],
+                versions: Default::default(),
+            }];
+            let info = NodeInfo { address: String::new(), zone: String::new(), is_draining: false };
+            map.nodes.insert(node, info);
+            log_nodes.insert(node, Ok(LogNodeStatus { lanes }));
+        }
+        let status = ClusterStatus { cluster_map: map.into(), shards: Vec::new(), log_nodes };
+        diagnose_cluster(&status, Timestamp(0)).into_iter().map(|problem| problem.cause).collect()
+    }
+
+    #[test]
+    fn reports_two_leaders_unless_they_have_each_other_as_voters() {
+        let all = &[0, 1, 2][..];
+        assert_eq!(list_causes(&[(0, all), (1, all), (1, all)], 3), [""; 0]);
+        let causes = list_causes(&[(0, &[0]), (1, all), (1, all)], 3);
+        assert!(causes[0].ends_with("with different voters: log-0, log-1."), "{causes:?}");
+    }
+
+    #[test]
+    fn reports_a_group_below_the_replica_count_that_the_log_nodes_permit() {
+        let view = (0, &[0, 1][..]);
+        assert_eq!(list_causes(&[view; 2], 2), [""; 0]);
+        let causes = list_causes(&[view; 3], 2);
+        assert!(causes[0].starts_with("Fewer than 3 replicas"), "{causes:?}");
+    }
 
     #[test]
     fn reports_a_divergence_for_one_hour() {

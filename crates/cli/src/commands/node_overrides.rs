@@ -1,8 +1,9 @@
 //! The `tailfold node` commands with which an operator overrides a safety rule of replication.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use anyhow::ensure;
+use futures_util::future::join_all;
 use serde_json::json;
 use tailfold_client::Client;
 use tailfold_protocol::{
@@ -100,13 +101,34 @@ pub async fn force_confirm(
     })
 }
 
+/// Returns the groups whose replica on `node` names a leader that answers no read. A replica names its
+/// leader for some time after the loss of the majority, and waiting for these reads outlasts that time.
+async fn list_silent_groups(client: &Client, node: NodeId) -> anyhow::Result<BTreeSet<GroupId>> {
+    ensure!(node.role == Role::Log, "{node} is not a log node");
+    let (status, client) =
+        (client.fetch_log_node_status(node).await?, client.with_status_timeout());
+    let probe_group = async |group| {
+        let has_answered = match group {
+            GroupId::METADATA => client.fetch_cluster_map().await.is_ok(),
+            shard => client.fetch_shard_status(shard).await.is_ok(),
+        };
+        (!has_answered).then_some(group)
+    };
+    let replicas = status.lanes.iter().flat_map(|lane| &lane.replicas);
+    let groups = replicas.filter(|replica| replica.leader.is_some()).map(|replica| replica.group);
+    Ok(join_all(groups.map(probe_group)).await.into_iter().flatten().collect())
+}
+
 pub async fn force_sole_voter(
     client: &Client,
     arguments: OverrideArguments,
     output: OutputArguments,
 ) -> anyhow::Result<()> {
-    let groups =
-        arguments.select_groups(client, "leaderless", |replica| replica.leader.is_none()).await?;
+    let silent_groups = list_silent_groups(client, arguments.node).await?;
+    let is_leaderless = |replica: &ReplicaStatus| {
+        replica.leader.is_none() || silent_groups.contains(&replica.group)
+    };
+    let groups = arguments.select_groups(client, "leaderless", is_leaderless).await?;
     check_results(&groups, client.force_sole_voter_in(arguments.node, &groups).await)?;
     output.print_result(&json!({ "overridden_groups": groups }), |_| {
         format!(

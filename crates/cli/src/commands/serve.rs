@@ -101,7 +101,11 @@ pub fn run_node(config: NodeConfig) -> anyhow::Result<()> {
             tailfold_log::run_node(config)?;
         }
         Role::Agent => tailfold_agent::run_node(config)?,
-        Role::Gateway => tailfold_gateway::run_node(config)?,
+        Role::Gateway => {
+            let client = Client::start(ClientConfig::from_node(&config)?)?;
+            std::thread::spawn(move || block_on(client.revoke_revived_tokens()));
+            tailfold_gateway::run_node(config)?;
+        }
         Role::Client => bail!("{id} is a client and cannot be run"),
     }
     Ok(())

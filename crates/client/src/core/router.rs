@@ -89,6 +89,8 @@ pub(super) struct Router {
     /// False while the map is the one from the configuration.
     is_map_received: bool,
     has_map_update: bool,
+    /// A node has sent a map that precedes the one from the configuration.
+    has_seen_earlier_map: bool,
     /// That of the first map with the placements of `cluster_map`.
     placement_rank: MapRank,
     has_unsent_placements: bool,
@@ -111,6 +113,7 @@ impl Router {
             cluster_map,
             is_map_received: false,
             has_map_update: false,
+            has_seen_earlier_map: false,
             token,
             links: BTreeMap::new(),
             routes: BTreeMap::new(),
@@ -139,6 +142,7 @@ impl Router {
         } else {
             map.get_rank() >= current.get_rank()
         };
+        self.has_seen_earlier_map = !is_newer && !self.is_map_received;
         if is_newer {
             if (&map.shards, &map.metadata_group) != (&current.shards, &current.metadata_group) {
                 (self.placement_rank, self.has_unsent_placements) = (map.get_rank(), true);
@@ -274,6 +278,13 @@ impl Router {
         causes.extend(replicas.into_iter().flatten().filter_map(|node| {
             Some(format!("no connection to {node} ({})", self.get_link_failure(group, *node)?))
         }));
+        if self.has_seen_earlier_map {
+            causes.push(
+                "the log nodes have an earlier cluster map than this client's cluster-map.json. If their \
+                 disks were put back on purpose, follow \"After a rewind\" in docs/operations.md"
+                    .into(),
+            );
+        }
         let group = match group {
             GroupId::METADATA => "the metadata group".into(),
             shard => format!("shard {shard}"),

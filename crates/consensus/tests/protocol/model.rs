@@ -125,6 +125,7 @@ impl State {
             is_granted: true,
             committed,
             disk: DiskState::Retained,
+            has_unrecorded_confirmation: false,
         };
         self.group.update_raft(index, |raft| {
             for mut from in raft.list_electorate() {

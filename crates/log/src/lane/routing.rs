@@ -229,11 +229,12 @@ impl Lane {
                 self.controller.handle_report(lane.info.now.monotonic, subject, report);
             }
             (Some(replica), GroupMessage::Removed { membership }) => {
-                if replica.should_accept_removal(&lane.info, &membership) {
+                if replica.handle_removal(&lane.info, &membership) {
                     self.remove_replica(network, group, membership);
                 }
             }
             (Some(replica), message) => {
+                replica.check_later_override(&lane.info);
                 replica.handle_peer_message(&lane.info, &mut lane.peers, peer, message)
             }
             (None, message) => {
@@ -279,6 +280,7 @@ impl Lane {
                 if session.peer != self.state.info.get_node_id() {
                     replica.record_external_request();
                 }
+                replica.check_later_override(&self.state.info);
                 let message = Message::Request { id, group, request };
                 return self.deliver_to_service(network, group, session, message);
             }

@@ -15,6 +15,8 @@
 //!   node.
 //! - A leader never removes itself. It transfers its leadership first.
 
+mod abandonment;
+
 use tailfold_consensus::{FollowerView, RaftNode};
 use tailfold_health::{PeerView, TICKS_PER_SECOND};
 use tailfold_protocol::{
@@ -119,11 +121,13 @@ pub struct MembershipPolicy {
     change_tick: u64,
     /// The last tick at which the placement named this node, or this replica did not lead.
     placed_tick: u64,
+    /// An abandoned replica still asks to join, so that the notice is repeated.
+    abandonment: Option<abandonment::Abandonment>,
 }
 
 impl MembershipPolicy {
     pub fn new(group: GroupId) -> Self {
-        Self { group, tick_count: 0, change_tick: 0, placed_tick: 0 }
+        Self { group, tick_count: 0, change_tick: 0, placed_tick: 0, abandonment: None }
     }
 
     pub fn record_change(&mut self) {
@@ -163,6 +167,9 @@ impl MembershipPolicy {
 
     pub fn tick(&mut self, raft: &mut RaftNode, lane: &LaneInfo, peers: &mut Peers) {
         self.tick_count += 1;
+        raft.set_settled_override_count(lane.map.get_settled_override_count(self.group));
+        // An operator can make it the sole voter.
+        self.abandonment.take_if(|_| raft.get_conflict_index().is_none());
         if !raft.is_leader() || lane.get_placement(self.group).contains(&lane.get_node_id()) {
             self.placed_tick = self.tick_count;
         }
@@ -190,7 +197,8 @@ impl MembershipPolicy {
     }
 
     fn request_join(&self, raft: &RaftNode, lane: &LaneInfo, peers: &mut Peers) {
-        let Some(replica) = raft.get_joining_id() else { return };
+        let abandoned_id = self.abandonment.as_ref().map(|_| raft.get_replica_id());
+        let Some(replica) = raft.get_joining_id().or(abandoned_id) else { return };
         let mut nodes = raft.list_voter_nodes();
         nodes.extend(lane.get_placement(self.group));
         // A placement that replaces every voter names no node that can answer.

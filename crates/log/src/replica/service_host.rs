@@ -45,6 +45,10 @@ impl Consensus for ConsensusView<'_> {
         self.raft.get_membership().version.override_count
     }
 
+    fn has_unrecorded_confirmation(&self) -> bool {
+        self.raft.has_unrecorded_confirmation()
+    }
+
     fn can_propose(&self) -> bool {
         self.raft.can_propose() && self.raft.get_unapplied_bytes() < self.max_unapplied_bytes
     }

@@ -102,6 +102,10 @@ impl StatusSource<'_> {
                  the other replicas have lost acknowledged records. This replica keeps them and no \
                  longer replicates; follow \"Forked history\" in the operations manual"
             ),
+            UnconfirmedReason::Superseded => "the cluster map records an override that this replica \
+                 lacks; start the node that survived it. If that node's disk is lost, run `tailfold node \
+                 force-sole-voter`"
+                .into(),
             UnconfirmedReason::Stopping => "the node is stopping".into(),
             UnconfirmedReason::AwaitingHolder { holder } => format!(
                 "the replica stopped cleanly, and {holder} did not answer the request to confirm \

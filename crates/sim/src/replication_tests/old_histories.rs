@@ -161,6 +161,33 @@ fn the_survivor_of_an_override_resumes_alone_after_a_reboot() {
 }
 
 #[test]
+fn an_image_of_an_overrides_survivor_does_not_lead_once_the_group_has_regrown() {
+    run_scenario(3, 3, |simulation, nodes| {
+        let (survivor, peers) = (nodes[0], &nodes[1..]);
+        simulation.run_for(SECOND)?;
+        peers.iter().for_each(|node| simulation.world.kill_process(*node));
+        simulation.run_for(10 * SECOND)?;
+        simulation.send_to_all_replicas(survivor, Request::ForceSoleVoter)?;
+        simulation.measure_append_latency(5 * SECOND)?;
+        let image = simulation.world.get_host(survivor).disk.capture_image();
+        peers.iter().try_for_each(|node| simulation.start_node(*node))?;
+        simulation.require_convergence()?;
+        simulation.measure_append_latency(5 * SECOND)?;
+
+        simulation.world.cut_power(survivor);
+        simulation.world.get_host(survivor).disk.restore_image(&image);
+        // The clients notice that their connections are lost.
+        simulation.measure_append_latency(15 * SECOND)?;
+        simulation.block_paths(&[survivor], peers, false);
+        simulation.start_node(survivor)?;
+        simulation.run_for(5 * SECOND)?;
+        assert_eq!(simulation.fetch_status(survivor)?.unwrap().leader, None);
+        simulation.heal_network();
+        simulation.require_convergence()
+    });
+}
+
+#[test]
 fn two_reinstalled_nodes_do_not_recover_from_a_lagging_third() {
     run_scenario(3, 3, |simulation, nodes| {
         let (lagging, current) = (nodes[2], &nodes[..2]);

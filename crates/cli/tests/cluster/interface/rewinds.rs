@@ -1,5 +1,7 @@
 //! What clients observe after the cluster has lost committed history.
 
+mod lost_majorities;
+
 use std::{fs, path::PathBuf, time::Duration};
 
 use serde_json::{Value, json};
@@ -314,4 +316,34 @@ async fn intact_replica_reports_and_exports_what_a_restored_mark_lost() {
     fixture.cluster.start_node(intact, &[]).unwrap();
     let is_healthy = async || fixture.run_command("status --check", "").await.status == 0;
     wait_until("the emptied node has rejoined", is_healthy).await.unwrap();
+}
+
+#[tokio::test]
+async fn confirmed_old_disks_start_an_epoch_before_their_first_output() {
+    let mut fixture = Fixture::start().await;
+    append_payloads(&fixture, "a").await;
+    let nodes = list_log_nodes(&fixture);
+    kill_caught_up_nodes(&mut fixture, &nodes).await;
+    for (_, path) in &nodes[..2] {
+        let copy = Command::new("cp").arg("-a").args([path, &path.with_extension("copy")]).status();
+        assert!(copy.await.unwrap().success());
+    }
+    fixture.cluster.start_nodes().unwrap();
+    append_payloads(&fixture, "b").await;
+
+    nodes.iter().for_each(|(node, _)| fixture.cluster.kill_node(*node).unwrap());
+    let client = Client::start(fixture.cluster.get_client_config()).unwrap();
+    for (node, path) in &nodes[..2] {
+        fs::remove_dir_all(path).unwrap();
+        fs::rename(path.with_extension("copy"), path).unwrap();
+        crate::support::delete_marks(fixture.cluster.get_config(*node).unwrap()).unwrap();
+        fixture.cluster.start_node(*node, &[]).unwrap();
+        // Unlike the command line, the client sends no request for an epoch.
+        for group in client.get_cluster_map().list_groups() {
+            let is_confirmed = async || client.force_confirm(*node, group).await.is_ok();
+            wait_until("the replica is confirmed", is_confirmed).await.unwrap();
+        }
+    }
+    append_payloads(&fixture, "cd").await;
+    check_kafka_offset(&fixture).await;
 }
