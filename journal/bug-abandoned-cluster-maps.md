@@ -25,9 +25,7 @@ The shards stalled, or the survivor deleted its own replicas; [the fix for old s
 both. An abandoned leader now also refuses to add a replica with a later override, whose log it would contradict. One of
 release 0.3 still adds it, and `status` reports the fork.
 
-**What remains.** While the survivor is down, a lost majority that kept its disks acknowledges inputs, and deletes them
-when the survivor returns. No fix was tried. Expected failure:
-`tests/known-issues/loss-overridden-majority-accepts-inputs.py`.
+**What remained.** A lost majority that kept its disks [deleted its later inputs](bug-overridden-majority.md).
 
 **Cost.** If all disks are put back to a time before an override while a gateway keeps running, the metadata group accepts
 no change. The gateways must be stopped for that.

@@ -38,7 +38,7 @@ still has `data/bootstrap`, so its replicas were created again and reported no l
   position of its startup log (`StartupLog` in `consensus/src/follower.rs`), and keeps the fork unless that matches.
   Test: `a_former_sole_voter_keeps_a_fork_from_before_its_start`.
 - After a reboot, the survivor of `force-sole-voter` waited for the lost nodes, which its placement still named. It now has
-  no witnesses, so an image from that time is protected only by the 1.5 s wait and by clients' maps.
+  no witnesses [until the group has regrown](bug-survivor-image-leads-alone.md).
   Test: `the_survivor_of_an_override_resumes_alone_after_a_reboot`.
 - Open: disks that are all put back to a time before a log node was added wait for the later map of a gateway or command
   line. That map is the only evidence against an accidental old disk, and ignoring it would bring back the loss, so the
