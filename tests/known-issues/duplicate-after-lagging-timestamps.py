@@ -1,6 +1,6 @@
 """The log nodes stop for 25 hours that their monotonic clocks do not count, as on suspended
-hosts. log-2 stays down, and the clock of log-1 is two days behind. One wrong clock has no
-effect: an input is stamped within a minute of the right time or is not acknowledged, and its
+hosts. log-2 stays down, and the clock of log-1 did not count them either. One wrong clock has
+no effect: an input is stamped within a minute of the right time or is not acknowledged, and its
 idempotency key is still known after log-2 returns. Control: all clocks are right."""
 
 import json
@@ -24,7 +24,7 @@ def check_lag(is_control: bool) -> Result:
         time.sleep(2)
         cluster.kill_nodes("log-0", "log-1", "log-2")
         restart_with_offset(cluster, "log-0", STOP_DURATION_S)
-        restart_with_offset(cluster, "log-1", STOP_DURATION_S - (0 if is_control else 2 * 86_400))
+        restart_with_offset(cluster, "log-1", STOP_DURATION_S if is_control else 0)
         arguments = "POST", "merchant", "/inputs", b"\x01", {"Idempotency-Key": "payment-1"}
         status, body = cluster.request_with_retry(*arguments)
         if status != 200:

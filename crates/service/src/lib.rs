@@ -82,7 +82,7 @@ pub trait Consensus {
     /// leadership changes first. `barrier_id` must increase.
     fn request_read_barrier(&mut self, barrier_id: u64);
 
-    /// Returns the latest time that the clocks of a majority of voters have reached, or `None`
+    /// Returns the latest time that the clocks of a majority of log nodes have reached, or `None`
     /// while too few clocks are known.
     fn get_majority_time(&self, now: Now) -> Option<Timestamp>;
 

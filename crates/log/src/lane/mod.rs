@@ -130,6 +130,7 @@ impl Lane {
         let lane = &mut self.state;
         if let Some(map) = lane.info.node.get_map_after(lane.info.map.version) {
             lane.sessions.publish_map(network, &map);
+            lane.peers.handle_map(&map);
             let previous_map = std::mem::replace(&mut lane.info.map, map);
             for replica in self.replicas.values_mut() {
                 replica.handle_map_change(&lane.info, &previous_map);

@@ -44,7 +44,10 @@ impl Lane {
         self.probe_archive();
         let lane = &mut self.state;
         let metadata_nodes = lane.info.get_placement(GroupId::METADATA).to_vec();
-        metadata_nodes.iter().for_each(|node| lane.peers.require_link(*node));
+        // These links carry the map, the time floor, and the clocks that the other lanes read.
+        for node in lane.peers.list_placed_nodes().to_vec() {
+            lane.peers.require_link(node);
+        }
         // The map may be so old that it names only retired nodes. Any other node has a newer one.
         if metadata_nodes.iter().all(|node| lane.peers.get_health(*node).is_none()) {
             let nodes: Vec<_> = lane.info.map.list_nodes(Role::Log).map(|(node, _)| node).collect();

@@ -33,9 +33,11 @@ impl Lane {
             MarkFile::open(&*node.mark_file_system, mark_directory, id, last_write_sequence)?;
         let time_references = open_time_references(&*node.mark_file_system, mark_directory, id)?;
         let writer = node.wal.create_writer(executor.clone());
+        let map = node.get_map_after(0).unwrap_or_else(|| node.config.initial_map.clone());
+        let election_policy = node.config.replication.get_election_policy();
         let state = LaneState {
             random: Xoshiro256PlusPlus::seed_from_u64(seed),
-            peers: Peers::new(node.config.node, id, node.config.replication.get_election_policy()),
+            peers: Peers::new(node.config.node, id, election_policy, &map),
             sessions: Default::default(),
             writes: WriteQueue::new(writer, marks.get_first_write_sequence()),
             proposal_interval: ProposalInterval::new(node.input_rate.clone()),
@@ -43,7 +45,7 @@ impl Lane {
             info: LaneInfo {
                 id,
                 now: Now::default(),
-                map: node.get_map_after(0).unwrap_or_else(|| node.config.initial_map.clone()),
+                map,
                 executor,
                 leader_orders: LeaderOrders::new(
                     node.config.node,

@@ -1,4 +1,4 @@
-//! Keeps each group's time reference beside the marks, and advances the node's time floor.
+//! Keeps each group's time reference beside the marks, and shares the node's time floor and clock samples.
 //!
 //! The monotonic clock and the mark directory both last for one boot. A restarted process can
 //! therefore tell which of two disagreeing clocks is right while the third replica is down.
@@ -35,6 +35,7 @@ impl Lane {
     pub(super) fn update_time_references(&mut self) -> Result<(), NodeError> {
         let TimeReferences { file, observed_time } = &mut self.time_references;
         self.state.info.node.time_floor.record_time(self.state.info.now.monotonic, *observed_time);
+        self.state.peers.exchange_clock_samples(&self.state.info.node.clock_samples);
         let committed_times = self.replicas.values().map(Replica::get_committed_time);
         *observed_time =
             committed_times.chain(self.state.peers.find_time_floor()).max().unwrap_or_default();

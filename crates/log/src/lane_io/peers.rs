@@ -5,7 +5,11 @@
 //! in one frame with this node's health, so heartbeats cost one frame per peer, not per group.
 //! Messages are dropped while there is no link.
 
-use std::{collections::BTreeMap, sync::Arc, time::Duration};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+    time::Duration,
+};
 
 use tailfold_health::{Monitor, PeerView, TICK, TICKS_PER_SECOND};
 use tailfold_protocol::{
@@ -16,6 +20,8 @@ use tailfold_protocol::{
     message::Message,
     replication::{GroupMessage, LinkProbe, NodeHealth, RaftBody, ReplicationMessage},
 };
+
+use crate::node::{ClockSample, ClockSamples, SharedClockSamples};
 
 const KEEPALIVE_TICKS: u64 = TICKS_PER_SECOND / 2;
 /// A link is closed after this much silence, which also bounds what is queued for a frozen peer.
@@ -49,12 +55,53 @@ pub struct Peers {
     now: MonotonicTime,
     tick_count: u64,
     peers: BTreeMap<NodeId, Peer>,
+    /// The nodes in the placement of any group.
+    placed_nodes: Vec<NodeId>,
+    /// The samples of all lanes, as of the last tick.
+    clock_samples: ClockSamples,
+}
+
+impl Peer {
+    fn get_clock_sample(&self) -> Option<ClockSample> {
+        let (health, received_at) = self.health?;
+        Some(ClockSample { wall_time: health.wall_time, received_at })
+    }
 }
 
 impl Peers {
-    pub fn new(node: NodeId, lane: LaneId, policy: TimeoutPolicy) -> Self {
-        let (own_health, now, tick_count, peers) = Default::default();
-        Self { monitor: Monitor::new(policy), node, lane, own_health, now, tick_count, peers }
+    pub fn new(node: NodeId, lane: LaneId, policy: TimeoutPolicy, map: &ClusterMap) -> Self {
+        let (own_health, now, tick_count, peers, clock_samples) = Default::default();
+        let (monitor, placed_nodes) = (Monitor::new(policy), collect_placed_nodes(map));
+        Self {
+            monitor,
+            node,
+            lane,
+            own_health,
+            now,
+            tick_count,
+            peers,
+            placed_nodes,
+            clock_samples,
+        }
+    }
+
+    pub fn handle_map(&mut self, map: &ClusterMap) {
+        self.placed_nodes = collect_placed_nodes(map);
+    }
+
+    pub fn list_placed_nodes(&self) -> &[NodeId] {
+        &self.placed_nodes
+    }
+
+    /// Returns whether every reachable node has had the time to establish a link since the start.
+    pub fn has_tried_all_nodes(&self) -> bool {
+        self.tick_count > SILENCE_TIMEOUT_TICKS
+    }
+
+    pub fn exchange_clock_samples(&mut self, shared: &SharedClockSamples) {
+        let samples =
+            self.peers.iter().filter_map(|(node, peer)| Some((*node, peer.get_clock_sample()?)));
+        shared.exchange_samples(samples, &mut self.clock_samples);
     }
 
     pub fn set_own_health(&mut self, now: MonotonicTime, health: NodeHealth) {
@@ -90,9 +137,11 @@ impl Peers {
         if node == self.node {
             return Some(now.wall);
         }
-        let (health, received_at) = self.peers.get(&node)?.health?;
-        let age = now.monotonic.duration_since(received_at);
-        (age < HEALTH_LIFETIME).then(|| health.wall_time.saturating_add(age))
+        let own_sample = self.peers.get(&node).and_then(Peer::get_clock_sample);
+        let samples = self.clock_samples.get(&node).copied().into_iter().chain(own_sample);
+        let sample = samples.max_by_key(|sample| sample.received_at)?;
+        let age = now.monotonic.duration_since(sample.received_at);
+        (age < HEALTH_LIFETIME).then(|| sample.wall_time.saturating_add(age))
     }
 
     /// Returns the latest time floor that a peer has reported.
@@ -234,6 +283,12 @@ impl PeerView for Peers {
     }
 }
 
+fn collect_placed_nodes(map: &ClusterMap) -> Vec<NodeId> {
+    let placements = map.list_groups().filter_map(|group| map.get_placement(group));
+    let nodes = placements.flat_map(|placement| placement.replicas.iter().copied());
+    Vec::from_iter(BTreeSet::from_iter(nodes))
+}
+
 /// Returns how many of `messages` fit in one frame: at least one, if there is any.
 fn count_batch_messages(messages: &[(GroupId, GroupMessage)]) -> usize {
     let mut size_bytes = 0;
@@ -291,7 +346,8 @@ mod tests {
             |version| Arc::new(ClusterMap { version, ..ClusterMap::new(1, 3, Default::default()) });
         let [node, peer] = [0, 1].map(|index| NodeId::new(Role::Log, index));
         let policy = TimeoutPolicy::from_fixed_timeout(TICK);
-        let mut peers = Peers::new(node, create_map(1).get_lane(GroupId::METADATA), policy);
+        let mut peers =
+            Peers::new(node, create_map(1).get_lane(GroupId::METADATA), policy, &create_map(1));
         let network = &mut MapVersions(Vec::new());
         peers.handle_batch(
             network,

@@ -1,5 +1,6 @@
 //! What the lanes of a log node share: its configuration, its data directory and its state.
 
+mod clock_samples;
 mod config;
 mod data_directory;
 mod encoding;
@@ -8,6 +9,12 @@ mod state;
 mod time_floor;
 mod wal_directory;
 
+pub(crate) use self::{
+    clock_samples::{ClockSample, ClockSamples, SharedClockSamples},
+    data_directory::DataDirectory,
+    encoding::{decode_versioned, encode_checksummed, encode_versioned, read_checksummed},
+    state::NodeState,
+};
 pub use self::{
     config::{HostMonitor, LogConfig, ReplicationConfig, Resources},
     data_directory::{
@@ -16,9 +23,4 @@ pub use self::{
     },
     error::NodeError,
     wal_directory::DirectoryPair,
-};
-pub(crate) use self::{
-    data_directory::DataDirectory,
-    encoding::{decode_versioned, encode_checksummed, encode_versioned, read_checksummed},
-    state::NodeState,
 };

@@ -17,8 +17,8 @@ use tailfold_protocol::{
 use tailfold_storage::{Storage, fs::FileSystem, wal::Wal};
 
 use super::{
-    HostMonitor, LogConfig, NodeError, Resources, data_directory::DataDirectory,
-    time_floor::TimeFloor,
+    HostMonitor, LogConfig, NodeError, Resources, clock_samples::SharedClockSamples,
+    data_directory::DataDirectory, time_floor::TimeFloor,
 };
 
 /// How long one sign of lag counts. Leaders send one at least every tick.
@@ -37,6 +37,7 @@ pub struct NodeState {
     pub isolation: Arc<tailfold_flow_control::Isolation>,
     pub wal: Wal,
     pub time_floor: TimeFloor,
+    pub clock_samples: SharedClockSamples,
     pub input_rate: tailfold_health::NodeInputRate,
     /// The size of the entries before their checkpoints that all replicas keep in memory.
     pub log_tail_bytes: AtomicU64,
@@ -68,6 +69,7 @@ impl NodeState {
             isolation: resources.isolation.clone(),
             wal,
             time_floor: TimeFloor::default(),
+            clock_samples: SharedClockSamples::default(),
             input_rate: Default::default(),
             log_tail_bytes: AtomicU64::new(0),
             map: Mutex::new(config.initial_map.clone()),

@@ -12,7 +12,7 @@ use tailfold_protocol::{
 };
 use tailfold_service::Service;
 
-use super::clock::{compute_certain_time, list_node_times};
+use super::clock_readings::ClockReadings;
 use crate::lane_io::{LaneInfo, Peers};
 
 /// A node that cannot use the archive for this long is reported.
@@ -85,8 +85,7 @@ impl ReplicaBackup {
         if !lane.node.storage.has_archive() {
             return None;
         }
-        let node_times =
-            list_node_times(raft.get_membership(), lane.get_placement(self.group), peers, lane.now);
+        let readings = ClockReadings::read_clocks(raft.get_membership(), peers, lane.now);
         let tick = BackupTick {
             are_followers_current: raft.list_followers().all(|follower| follower.is_caught_up),
             has_peer_seen_marker,
@@ -98,7 +97,7 @@ impl ReplicaBackup {
             now: lane.now,
             leading_term: raft.get_leading_term(),
             cluster_time: lane.get_time_floor(),
-            clock_time: compute_certain_time(node_times).unwrap_or(lane.now.wall),
+            clock_time: readings.compute_certain_time().unwrap_or(lane.now.wall),
             override_count: raft.get_membership().version.override_count,
             shard_count: lane.map.shards.len() as u32,
             registration: lane.node.registration.as_ref(),

@@ -1,17 +1,18 @@
-//! Combines the clocks of a group's nodes, of which a minority can be wrong by any amount.
+//! Derives a group's time from the clocks of the log nodes, of which a minority can be wrong by any
+//! amount.
+//!
+//! A group's time has been reached by the clocks of a majority of all log nodes. The exception is
+//! [`GroupClock::compute_agreed_time`].
 
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
-use tailfold_protocol::{
-    MonotonicTime, NodeId, Now, Timestamp, backup::Period, replication::Membership,
-    wait::SLOWDOWN_RESOLUTION,
-};
+use tailfold_protocol::{MonotonicTime, Timestamp, backup::Period, wait::SLOWDOWN_RESOLUTION};
 
-use crate::lane_io::Peers;
+use super::clock_readings::{ClockReadings, MAX_UNCERTAINTY};
 
-/// How much a time without a reference may depend on the clocks that are unknown.
-const MAX_UNCERTAINTY: Duration = Duration::from_secs(5);
+/// The most by which a time may be behind a clock that can be right, unless another clock confirms it.
+const MAX_UNCONFIRMED_LAG: Duration = Duration::from_secs(60);
 
 /// A time that was committed or that a majority had reached, minus the monotonic time at which this
 /// node observed it, in microseconds.
@@ -22,6 +23,9 @@ pub struct TimeReference(i64);
 pub(super) struct GroupClock {
     /// The highest one that was observed.
     reference: Option<TimeReference>,
+    /// Whether the clocks have agreed since the host's boot. Until then, `reference` is behind by the
+    /// time for which the group committed nothing.
+    has_seen_agreement: bool,
     committed_time: Timestamp,
     /// The node's time floor at the last tick.
     floor: Timestamp,
@@ -37,14 +41,14 @@ impl GroupClock {
         self.raise_reference(now, time);
     }
 
-    /// Records a time on which the clocks agree. After they were set back, the reference stays ahead
-    /// until they have caught up with the floor.
-    fn record_certain_time(&mut self, now: MonotonicTime, time: Timestamp) {
+    /// After the clocks were set back, the reference stays ahead until they have caught up with the floor.
+    fn record_agreed_time(&mut self, now: MonotonicTime, time: Timestamp) {
         let lead = self.extrapolate_time(now).unwrap_or_default().duration_since(time);
         if lead > MAX_UNCERTAINTY && self.floor.max(self.committed_time) <= time {
             self.reference = None;
         }
         self.raise_reference(now, time);
+        self.has_seen_agreement = true;
     }
 
     fn raise_reference(&mut self, now: MonotonicTime, time: Timestamp) {
@@ -59,73 +63,48 @@ impl GroupClock {
         self.reference.map(|reference| Timestamp(reference.0.saturating_add_unsigned(now.0)))
     }
 
-    /// Returns the latest time that a majority of `node_times` have reached, or `None` if fewer
-    /// than `min_known_count` are known.
+    /// Returns the time on which the clocks agree.
+    ///
+    /// A host that boots while most nodes are unreachable trusts the reachable clocks if none of them
+    /// disagrees. Otherwise the first groups to return after a power loss would be behind by its duration.
+    fn compute_agreed_time(&self, readings: &ClockReadings) -> Option<Timestamp> {
+        let unanimous_time = readings.compute_unanimous_time().filter(|_| !self.has_seen_agreement);
+        readings.compute_certain_time().or(unanimous_time)
+    }
+
+    /// Returns the latest time that a majority of the clocks have reached, or `None` if the known
+    /// clocks do not determine it.
     ///
     /// The extrapolated time replaces each unknown clock. Otherwise a clock that is behind would
-    /// stop the time while another node is down. A known majority bounds the result on both sides.
-    /// A group without a reference waits until the known clocks agree, because the correction
-    /// of a time that is far behind would expire its idempotency keys and trim its inputs.
+    /// stop the time while another node is down. If the known clocks disagree and none confirms that
+    /// time, the group waits: the later clock could trim its history, and so would the correction
+    /// of a time that is far behind.
     ///
-    /// The result is at least the floor, but never jumps to it: the floor can come from another
-    /// group, a majority of whose clocks are wrong.
+    /// The result is at least the floor, but never jumps to it: the floor can come from a group
+    /// whose time was set by wrong clocks.
     pub fn compute_majority_time(
         &self,
         now: MonotonicTime,
-        node_times: impl Iterator<Item = Option<Timestamp>> + Clone,
-        min_known_count: usize,
+        readings: &ClockReadings,
     ) -> Option<Timestamp> {
-        if node_times.clone().flatten().count() < min_known_count {
+        if readings.times.len() < readings.voter_majority_count {
             return None;
         }
-        match self.extrapolate_time(now) {
-            Some(time) => {
-                // A process that has just started has no floor yet.
-                let min_time = self.floor.min(time).max(self.committed_time);
-                Some(compute_with_substitute(node_times, time)?.max(min_time))
-            }
-            None => compute_certain_time(node_times),
-        }
+        let can_extrapolate = self.has_seen_agreement || readings.has_tried_all_nodes;
+        let extrapolated_time = self.extrapolate_time(now).filter(|_| can_extrapolate);
+        let substitute = extrapolated_time.max(self.compute_agreed_time(readings))?;
+        let time = readings.compute_with_substitute(substitute)?;
+        let confirms_substitute = |clock: &Timestamp| {
+            Duration::from_micros(clock.0.abs_diff(substitute.0)) <= MAX_UNCONFIRMED_LAG
+        };
+        let is_determined = readings.get_max_time()?.duration_since(time) <= MAX_UNCONFIRMED_LAG
+            || readings.times.iter().any(confirms_substitute)
+            || readings.compute_unanimous_time().is_some();
+        let floor = self.floor.min(extrapolated_time.unwrap_or_default());
+        // A process that has just started has no floor yet.
+        is_determined.then(|| time.max(floor).max(self.committed_time))
     }
-}
 
-/// Returns the latest time that a majority has reached, if each unknown clock shows `substitute`.
-fn compute_with_substitute(
-    node_times: impl Iterator<Item = Option<Timestamp>> + Clone,
-    substitute: Timestamp,
-) -> Option<Timestamp> {
-    let majority_count = node_times.clone().count() / 2 + 1;
-    let times = node_times.map(move |time| time.unwrap_or(substitute));
-    let is_reached_by_majority =
-        |time: &Timestamp| times.clone().filter(|other| other >= time).count() >= majority_count;
-    times.clone().filter(is_reached_by_majority).max()
-}
-
-/// Returns the majority's time, unless it depends on the unknown clocks.
-pub(super) fn compute_certain_time(
-    node_times: impl Iterator<Item = Option<Timestamp>> + Clone,
-) -> Option<Timestamp> {
-    let min_time = compute_with_substitute(node_times.clone(), Timestamp(i64::MIN))?;
-    let max_time = compute_with_substitute(node_times, Timestamp(i64::MAX))?;
-    (max_time.duration_since(min_time) <= MAX_UNCERTAINTY).then_some(min_time)
-}
-
-/// Returns the clock of each of the group's nodes, or `None` for an unreachable one.
-pub(super) fn list_node_times(
-    membership: &Membership,
-    placement: &[NodeId],
-    peers: &Peers,
-    now: Now,
-) -> impl Iterator<Item = Option<Timestamp>> + Clone {
-    let list_voters = move || membership.voters.iter().map(|voter| voter.get_node());
-    // A node that rejoins has no vote. Without its clock, a minority of the nodes could set the time.
-    let others =
-        placement.iter().copied().filter(move |node| list_voters().all(|voter| voter != *node));
-    let nodes = list_voters().chain(others).take(membership.voters.len().max(placement.len()));
-    nodes.map(move |node| peers.estimate_wall_time(node, now))
-}
-
-impl GroupClock {
     pub fn get_committed_time(&self) -> Timestamp {
         self.committed_time
     }
@@ -134,14 +113,9 @@ impl GroupClock {
         self.slowdown
     }
 
-    fn update_slowdown(
-        &mut self,
-        now: MonotonicTime,
-        node_times: impl Iterator<Item = Option<Timestamp>> + Clone,
-    ) {
-        let majority_count = node_times.clone().count() / 2 + 1;
-        if let Some(time) = self.compute_majority_time(now, node_times.clone(), majority_count)
-            && let Some(clock_time) = compute_with_substitute(node_times, time)
+    fn update_slowdown(&mut self, now: MonotonicTime, readings: &ClockReadings) {
+        if let Some(time) = self.compute_majority_time(now, readings)
+            && let Some(clock_time) = readings.compute_with_substitute(time)
         {
             self.max_clock_time = self.max_clock_time.max(clock_time);
             let lead = time.duration_since(clock_time);
@@ -150,20 +124,22 @@ impl GroupClock {
         }
     }
 
-    /// Advances the reference to `stored` and to the time on which the clocks agree, and returns it.
+    /// Advances the reference to `stored` and to the time on which the clocks agree. Returns it if
+    /// they have agreed since the host's boot.
     pub fn update_reference(
         &mut self,
         now: MonotonicTime,
-        node_times: impl Iterator<Item = Option<Timestamp>> + Clone,
+        readings: &ClockReadings,
         stored: Option<TimeReference>,
         floor: Timestamp,
     ) -> Option<TimeReference> {
         (self.reference, self.floor) = (self.reference.max(stored), floor);
-        self.update_slowdown(now, node_times.clone());
-        if let Some(time) = compute_certain_time(node_times) {
-            self.record_certain_time(now, time);
+        self.has_seen_agreement |= stored.is_some();
+        self.update_slowdown(now, readings);
+        if let Some(time) = self.compute_agreed_time(readings) {
+            self.record_agreed_time(now, time);
         }
-        self.reference
+        self.reference.filter(|_| self.has_seen_agreement)
     }
 }
 
@@ -172,46 +148,85 @@ mod tests {
     use super::*;
 
     const HOUR_US: i64 = 3_600_000_000;
+    const NOW: MonotonicTime = MonotonicTime(HOUR_US as u64);
+
+    /// `hours` are the known clocks, the latest first.
+    fn create_readings(hours: &[i64], node_count: usize) -> ClockReadings {
+        let times = hours.iter().map(|hour| Timestamp(hour * HOUR_US)).collect();
+        ClockReadings { times, node_count, voter_majority_count: 2, has_tried_all_nodes: true }
+    }
+
+    fn compute_hour(clock: &GroupClock, hours: &[i64], node_count: usize) -> Option<i64> {
+        Some(clock.compute_majority_time(NOW, &create_readings(hours, node_count))?.0 / HOUR_US)
+    }
 
     #[test]
     fn two_different_clocks_yield_a_time_only_after_a_commit() {
-        let compute_hour = |clock: &GroupClock, hours: [Option<i64>; 3]| {
-            let times = hours.into_iter().map(|hour| Some(Timestamp(hour? * HOUR_US)));
-            Some(clock.compute_majority_time(MonotonicTime(HOUR_US as u64), times, 2)?.0 / HOUR_US)
-        };
         let mut clock = GroupClock::default();
-        assert_eq!(compute_hour(&clock, [Some(1), Some(9), Some(9)]), Some(9));
-        assert_eq!(compute_hour(&clock, [None, Some(9), Some(9)]), Some(9));
-        assert_eq!(compute_hour(&clock, [Some(1), Some(9), None]), None);
+        assert_eq!(compute_hour(&clock, &[9, 9, 1], 3), Some(9));
+        assert_eq!(compute_hour(&clock, &[9, 9], 3), Some(9));
+        assert_eq!(compute_hour(&clock, &[9, 1], 3), None);
         clock.record_committed_time(MonotonicTime(0), Timestamp(8 * HOUR_US));
-        assert_eq!(compute_hour(&clock, [Some(1), Some(9), None]), Some(9));
-        assert_eq!(compute_hour(&clock, [Some(20), Some(9), None]), Some(9));
-        assert_eq!(compute_hour(&clock, [None, Some(9), None]), None);
+        assert_eq!(compute_hour(&clock, &[9, 1], 3), Some(9));
+        assert_eq!(compute_hour(&clock, &[20, 9], 3), Some(9));
+        assert_eq!(compute_hour(&clock, &[9], 3), None);
+    }
+
+    #[test]
+    fn a_minority_of_the_clocks_sets_the_time_only_if_unanimous_after_a_boot() {
+        let mut clock = GroupClock::default();
+        clock.record_committed_time(NOW, Timestamp(5 * HOUR_US));
+        let early = ClockReadings { has_tried_all_nodes: false, ..create_readings(&[9, 9], 9) };
+        assert_eq!(clock.compute_majority_time(NOW, &early), None);
+        let disagreeing = create_readings(&[20, 20, 9], 9);
+        assert!(clock.update_reference(NOW, &disagreeing, None, Timestamp::default()).is_none());
+        assert_eq!(compute_hour(&clock, &[20, 20, 9], 9), None);
+        assert_eq!(compute_hour(&clock, &[20, 20, 5], 9), Some(5));
+        assert_eq!(compute_hour(&clock, &[9, 9], 9), Some(9));
+
+        let stored =
+            clock.update_reference(NOW, &create_readings(&[9, 9], 9), None, Timestamp::default());
+        let mut restarted = GroupClock::default();
+        restarted.update_reference(
+            NOW,
+            &create_readings(&[20, 20], 9),
+            stored,
+            Timestamp::default(),
+        );
+        for clock in [clock, restarted] {
+            assert_eq!(compute_hour(&clock, &[20, 20], 9), Some(9));
+            assert_eq!(compute_hour(&clock, &[20; 5], 9), Some(20));
+        }
+    }
+
+    #[test]
+    fn two_different_clocks_yield_no_time_if_neither_confirms_the_reference() {
+        let mut clock = GroupClock::default();
+        clock.record_agreed_time(NOW, Timestamp(30 * HOUR_US));
+        assert_eq!(compute_hour(&clock, &[55, 7], 3), None);
+        assert_eq!(compute_hour(&clock, &[55, 40], 3), None);
+        assert_eq!(compute_hour(&clock, &[55, 55], 3), Some(55));
+        assert_eq!(compute_hour(&clock, &[55, 55, 7], 3), Some(55));
     }
 
     #[test]
     fn a_restarted_process_starts_at_the_committed_time_after_the_clocks_were_set_back() {
-        let (mut clock, now, committed) =
-            (GroupClock::default(), MonotonicTime(0), Timestamp(2 * HOUR_US));
-        clock.record_committed_time(now, committed);
-        let times = [Some(Timestamp(HOUR_US)); 3].into_iter();
-        assert_eq!(clock.compute_majority_time(now, times, 2), Some(committed));
+        let mut clock = GroupClock::default();
+        clock.record_committed_time(NOW, Timestamp(2 * HOUR_US));
+        assert_eq!(compute_hour(&clock, &[1; 3], 3), Some(2));
     }
 
     #[test]
     fn follows_the_floor_without_a_jump_and_forgets_a_lead_that_has_ended() {
-        let (now, [first, second, third]) =
-            (MonotonicTime(0), [1, 2, 3].map(|hour| Timestamp(hour * HOUR_US)));
-        let compute_time = |clock: &GroupClock, times: [Option<Timestamp>; 3]| {
-            clock.compute_majority_time(now, times.into_iter(), 2).unwrap()
-        };
+        let [first, second, third] = [1, 2, 3].map(|hour| Timestamp(hour * HOUR_US));
         let mut clock = GroupClock { floor: second, ..GroupClock::default() };
-        clock.record_certain_time(now, first);
-        assert_eq!(compute_time(&clock, [Some(first); 3]), first);
-        clock.record_certain_time(now, third);
-        clock.record_certain_time(now, first);
-        assert_eq!(compute_time(&clock, [Some(first); 3]), second);
-        clock.record_certain_time(now, second);
-        assert_eq!(compute_time(&clock, [Some(second), Some(third), None]), second);
+        clock.record_agreed_time(NOW, first);
+        assert_eq!(compute_hour(&clock, &[1; 3], 3), Some(1));
+        clock.record_agreed_time(NOW, third);
+        clock.record_agreed_time(NOW, first);
+        assert_eq!(compute_hour(&clock, &[1; 3], 3), Some(2));
+        assert_eq!(compute_hour(&clock, &[1; 2], 9), Some(2));
+        clock.record_agreed_time(NOW, second);
+        assert_eq!(compute_hour(&clock, &[3, 2], 3), Some(2));
     }
 }

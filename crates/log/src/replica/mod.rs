@@ -7,6 +7,7 @@ mod apply_pacing;
 mod backup;
 mod checkpoints;
 mod clock;
+mod clock_readings;
 mod first_election;
 mod hard_state;
 mod load_report;
@@ -43,7 +44,7 @@ use self::{
     apply_pacing::ApplyPacing,
     backup::ReplicaBackup,
     checkpoints::Checkpoints,
-    clock::list_node_times,
+    clock_readings::ClockReadings,
     first_election::FirstElection,
     hard_state::queue_write,
     load_report::LoadMeter,
@@ -564,22 +565,18 @@ impl Replica {
         Ok(())
     }
 
-    /// Advances the time reference to `stored` and to the time on which the clocks agree, and returns it.
+    /// Advances the time reference to `stored` and to the time on which the clocks agree. Returns
+    /// the reference to store.
     pub fn update_time_reference(
         &mut self,
         lane: &LaneInfo,
         peers: &Peers,
         stored: Option<TimeReference>,
     ) -> Option<TimeReference> {
-        let node_times = list_node_times(
-            self.raft.get_membership(),
-            lane.get_placement(self.group),
-            peers,
-            lane.now,
-        );
+        let readings = ClockReadings::read_clocks(self.raft.get_membership(), peers, lane.now);
         self.host.clock.update_reference(
             lane.now.monotonic,
-            node_times,
+            &readings,
             stored,
             lane.get_time_floor(),
         )

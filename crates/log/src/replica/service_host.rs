@@ -13,13 +13,12 @@ use tailfold_protocol::{
 use tailfold_service::{Consensus, Context, Service};
 use tailfold_storage::{GroupStore, StorageError};
 
-use super::clock::{GroupClock, list_node_times};
+use super::{clock::GroupClock, clock_readings::ClockReadings};
 use crate::lane_io::{Peers, ReplicationDelay, ServiceIo};
 
 struct ConsensusView<'a> {
     raft: &'a mut RaftNode,
     peers: &'a Peers,
-    placement: &'a [NodeId],
     clock: &'a mut GroupClock,
     commit_timer: &'a mut CommitTimer,
     now: MonotonicTime,
@@ -88,9 +87,8 @@ impl Consensus for ConsensusView<'_> {
     }
 
     fn get_majority_time(&self, now: Now) -> Option<Timestamp> {
-        let membership = self.raft.get_membership();
-        let node_times = list_node_times(membership, self.placement, self.peers, now);
-        self.clock.compute_majority_time(now.monotonic, node_times, membership.get_majority_count())
+        let readings = ClockReadings::read_clocks(self.raft.get_membership(), self.peers, now);
+        self.clock.compute_majority_time(now.monotonic, &readings)
     }
 
     fn get_slowdown(&self) -> Option<Period> {
@@ -195,7 +193,6 @@ impl ServiceHost {
                 raft,
                 now: lane.now.monotonic,
                 peers: io.peers,
-                placement: lane.get_placement(group),
                 clock: &mut self.clock,
                 commit_timer: &mut self.commit_timer,
                 max_unapplied_bytes: lane.get_config().max_unapplied_bytes,

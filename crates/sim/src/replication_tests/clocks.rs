@@ -1,4 +1,4 @@
-//! One wrong clock changes no timestamp. The history check compares each with the true time.
+//! A minority of wrong clocks changes no timestamp. The history check compares each with the true time.
 
 use tailfold_protocol::cluster::GroupPlacement;
 
@@ -71,4 +71,69 @@ fn restarted_processes_keep_the_time_beside_a_dead_node_and_a_wrong_clock() {
             nodes[..2].iter().try_for_each(|node| simulation.start_node(*node))
         });
     }
+}
+
+#[test]
+fn two_wrong_clocks_of_six_have_no_effect_as_the_majority_of_a_shard() {
+    for offset_us in [YEAR_US, -YEAR_US] {
+        run_scenario(6, 3, |simulation, replicas| {
+            simulation.history.max_time_lag = CLOCK_TOLERANCE;
+            for node in &replicas[..2] {
+                simulation.world.get_host(*node).clock_offset_us = offset_us;
+            }
+            simulation.require_append_latency(5 * SECOND, 100)
+        });
+    }
+}
+
+#[test]
+fn two_fast_clocks_of_six_have_no_effect_while_they_reach_no_other_log_node() {
+    run_scenario(6, 3, |simulation, replicas| {
+        simulation.history.max_time_lag = CLOCK_TOLERANCE;
+        let log_nodes = simulation.list_log_nodes();
+        simulation.block_paths(&replicas[..2], &log_nodes, false);
+        for node in &replicas[..2] {
+            simulation.world.get_host(*node).clock_offset_us = YEAR_US;
+        }
+        simulation.measure_append_latency(5 * SECOND)?;
+        replicas[..2].iter().for_each(|node| simulation.world.kill_process(*node));
+        replicas[..2].iter().try_for_each(|node| simulation.start_node(*node))?;
+        simulation.measure_append_latency(5 * SECOND)?;
+        simulation.heal_network();
+        Ok(())
+    });
+}
+
+#[test]
+fn two_hosts_that_boot_with_fast_clocks_wait_for_the_other_clocks() {
+    run_scenario(6, 3, |simulation, replicas| {
+        simulation.history.max_time_lag = CLOCK_TOLERANCE;
+        let log_nodes = simulation.list_log_nodes();
+        simulation.block_paths(&replicas[..2], &log_nodes, false);
+        for node in &replicas[..2] {
+            simulation.world.reboot_gracefully(*node);
+        }
+        simulation.run_for(10 * SECOND)?;
+        for node in &replicas[..2] {
+            simulation.world.get_host(*node).clock_offset_us = YEAR_US;
+            simulation.start_node(*node)?;
+        }
+        simulation.append_one_input(SECOND)?;
+        simulation.heal_network();
+        Ok(())
+    });
+}
+
+#[test]
+fn a_shard_that_boots_before_most_log_nodes_stamps_the_true_time() {
+    run_scenario(6, 3, |simulation, replicas| {
+        simulation.history.max_time_lag = CLOCK_TOLERANCE;
+        let log_nodes = simulation.list_log_nodes();
+        log_nodes.iter().for_each(|node| simulation.world.cut_power(*node));
+        simulation.run_for(60 * SECOND)?;
+        replicas.iter().try_for_each(|node| simulation.start_node(*node))?;
+        simulation.measure_append_latency(5 * SECOND)?;
+        let mut other_nodes = log_nodes.into_iter().filter(|node| !replicas.contains(node));
+        other_nodes.try_for_each(|node| simulation.start_node(node))
+    });
 }
