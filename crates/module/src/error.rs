@@ -5,6 +5,12 @@
 pub enum ValidationError {
     #[error("the {name} is too large: size_bytes={size_bytes}, limit_bytes={limit_bytes}")]
     TooLarge { name: &'static str, size_bytes: usize, limit_bytes: usize },
+    #[error(
+        "a function is too complex to compile: size_bytes={size_bytes} after instrumentation, \
+         estimated_memory_bytes={estimated_bytes}, limit_bytes={limit_bytes}; split the largest \
+         function, and prevent inlining of its parts"
+    )]
+    FunctionTooComplex { size_bytes: usize, estimated_bytes: u64, limit_bytes: u64 },
     #[error("the module is neither binary WebAssembly nor valid WebAssembly text: {0}")]
     InvalidText(String),
     #[error("invalid module: {0}")]

@@ -11,6 +11,7 @@ use wasmparser::{Parser, Payload};
 
 use crate::{
     ValidationError,
+    compile_memory::check_compile_memory,
     constructors::move_constructors_to_start,
     format::{
         Counter, DISPATCH_EXPORT, ERASE_STACK_EXPORT, GLOBAL_EXPORT_PREFIX, HOST_MODULE, IndexMap,
@@ -102,10 +103,12 @@ impl Sections {
 /// Validates a binary module and returns its instrumented form.
 pub fn instrument_module(binary: &[u8]) -> Result<Vec<u8>, ValidationError> {
     let guest = validate_module(binary)?;
-    match move_constructors_to_start(binary, &guest)? {
+    let instrumented = match move_constructors_to_start(binary, &guest)? {
         Some(binary) => inject_counters(&binary, validate_module(&binary)?),
         None => inject_counters(binary, guest),
-    }
+    }?;
+    check_compile_memory(&instrumented)?;
+    Ok(instrumented)
 }
 
 pub(crate) fn inject_counters(

@@ -3,6 +3,7 @@
 //! A deployer calls [`instrument_module`]. The metadata leader accepts the result only after
 //! [`verify_deployment`], so no client can install code that evades the limits.
 
+mod compile_memory;
 mod constructors;
 mod error;
 pub mod format;

@@ -136,3 +136,26 @@ fn verification_refuses_a_module_without_all_its_instrumentation() {
     }
     assert!(charge_count > 10);
 }
+
+#[test]
+fn refuses_a_function_whose_compilation_would_exhaust_the_memory() {
+    let choice = "(if (result i32) (local.get 0) (then i32.const 1) (else i32.const 2)) drop ";
+    let store = "(if (local.get 0) (then (i32.store (local.get 0) (local.get 0)))) ";
+    let branches = "(if (local.get 0) (then nop)) ".repeat(5000);
+    let reads = String::from_iter((0..5000).map(|index| format!("(drop (local.get {index})) ")));
+    let locals = "(local i32) ".repeat(5000);
+    let build_guest = |body: &str, function_count| {
+        build_module(&format!(
+            "{APPLY} {}",
+            format!("(func (param i32) {body})").repeat(function_count)
+        ))
+    };
+    for body in
+        [choice.repeat(10_000), store.repeat(10_000), format!("{locals} (loop {reads} {branches})")]
+    {
+        let refusal = get_refusal(build_guest(&body, 1));
+        assert!(refusal.contains("too complex to compile"), "{refusal}");
+    }
+    let divided = build_guest(&choice.repeat(500), 20);
+    RUNTIME.prepare_module(divided.as_ref(), &GuestLimits::SMALL).unwrap();
+}
