@@ -178,6 +178,12 @@ impl Host {
         self.programs.contains_key(key) || self.invalid_modules.contains_key(key)
     }
 
+    /// Returns whether the program is compiled or invalid.
+    pub fn has_loaded_module(&self, key: &Digest) -> bool {
+        self.programs.get(key).is_some_and(Option::is_some)
+            || self.invalid_modules.contains_key(key)
+    }
+
     pub fn find_invalid_module(&self, key: &Digest) -> Option<&str> {
         self.invalid_modules.get(key).map(String::as_str)
     }

@@ -37,6 +37,8 @@ const MAINTENANCE_INTERVAL: Duration = Duration::from_secs(2);
 const MAX_CACHED_PROGRAMS: usize = 64;
 /// The longest wait for the leaders to move the workloads during a graceful stop.
 const HANDOVER_TIMEOUT: Duration = Duration::from_secs(4);
+/// Leaders dial every second, so an agent that none has reached by this time has nothing to load.
+const FIRST_LEADER_TIMEOUT: Duration = Duration::from_secs(3);
 
 /// Folds the workloads that shard leaders assign to it.
 pub struct Agent {
@@ -49,6 +51,9 @@ pub struct Agent {
     first_shard: GroupId,
     /// For each application, the first of the consecutive polls that left several workloads lagging.
     lagging_since: BTreeMap<AppId, MonotonicTime>,
+    first_poll_at: Option<MonotonicTime>,
+    /// Whether the agent has loaded the modules that were the latest at its start.
+    is_ready: bool,
     stop_deadline: Option<MonotonicTime>,
     leader_sender: Option<std::sync::mpsc::Sender<Target>>,
 }
@@ -68,6 +73,8 @@ impl Agent {
             sweeper: Sweeper::default(),
             first_shard: GroupId(0),
             lagging_since: BTreeMap::new(),
+            first_poll_at: None,
+            is_ready: false,
             stop_deadline: None,
             leader_sender: None,
         }
@@ -96,6 +103,20 @@ impl Agent {
         workload: WorkloadIndex,
     ) -> Option<(Position, Digest)> {
         self.shards.get_mut(&shard)?.inspect_instance(workload)
+    }
+
+    /// Returns whether the agent can take over the workloads of one that stops. A later deployment does
+    /// not change that, because every agent compiles it at the same time.
+    pub fn is_ready(&self) -> bool {
+        self.is_ready
+    }
+
+    fn update_readiness(&mut self, now: MonotonicTime) {
+        let first_poll_at = *self.first_poll_at.get_or_insert(now);
+        let mut keys = self.shards.values().flat_map(Shard::list_latest_programs);
+        self.is_ready = (!self.shards.is_empty() || first_poll_at + FIRST_LEADER_TIMEOUT <= now)
+            && keys.all(|key| self.host.has_loaded_module(key));
+        metrics::gauge!("tailfold_agent_ready").set(f64::from(self.is_ready));
     }
 
     /// Follows the sender of a `Hello`, unless a later leader is known or the agent is stopping.
@@ -287,6 +308,9 @@ impl StateMachine for Agent {
         let now = now.monotonic;
         let budget_ns = self.host.loop_time.begin_phase(Phase::Poll) / QUEUE_BUDGET_DIVISOR;
         self.collect_jobs(now, network);
+        if !self.is_ready {
+            self.update_readiness(now);
+        }
         self.host.memory.update_limit(now);
         let mut deadline = self.grant_threads(now, network).then_some(now);
         let is_tick = self.next_tick_at <= now;

@@ -95,6 +95,10 @@ pub fn render_metrics(extra_text: &str) -> Response {
 fn check_readiness(role: Role) -> (StatusCode, String) {
     let unready_count = match role {
         Role::Log => RECORDER.sum_gauge("tailfold_unready_replicas"),
+        Role::Agent if RECORDER.sum_gauge("tailfold_agent_ready") != Some(1.0) => {
+            let cause = "the agent has not yet loaded the latest module of each application\n";
+            return (StatusCode::SERVICE_UNAVAILABLE, cause.into());
+        }
         _ => Some(0.0),
     };
     match unready_count {

@@ -342,6 +342,13 @@ impl Shard {
         false
     }
 
+    /// Lists the program key of each application's latest deployment.
+    pub fn list_latest_programs(&self) -> impl Iterator<Item = &Digest> {
+        let latest = (self.catalog.iter())
+            .filter(|((app, id), _)| !self.catalog.contains_key(&(*app, *id + 1)));
+        latest.map(|(_, (_, key))| key)
+    }
+
     /// Returns whether `key` identifies one of an application's two latest deployments.
     pub fn is_recent_deployment(&self, key: &Digest) -> bool {
         (self.catalog.iter()).any(|((app, id), (_, other))| {

@@ -30,3 +30,24 @@ fn output_continues_while_one_agent_can_run_guests() {
         assert!(latency.as_millis() < 100, "agent_count={agent_count}, latency={latency:?}");
     }
 }
+
+#[test]
+fn a_restarted_agent_is_ready_once_it_has_compiled_the_latest_modules() {
+    let (mut cluster, agent) =
+        (Cluster::start(2, Default::default(), Default::default()), to_agent(0));
+    cluster.kill_agent(agent);
+    cluster.start_agent(agent);
+    cluster.get_agent(agent).are_jobs_paused = true;
+    for _ in 0..5000 {
+        cluster.run_idle(1);
+        assert!(!cluster.get_agent(agent).machine.is_ready());
+    }
+    cluster.get_agent(agent).are_jobs_paused = false;
+    cluster.run_idle(5);
+    assert!(cluster.get_agent(agent).machine.is_ready());
+
+    cluster.get_agent(agent).are_jobs_paused = true;
+    cluster.deploy_neighbor();
+    cluster.run_idle(100);
+    assert!(cluster.get_agent(agent).machine.is_ready());
+}
