@@ -12,3 +12,6 @@ than three replicas now also drops a node that is both dead and draining, if the
 count. Four voters tolerate one failure, like five of which one is dead, and the group grows again when a node is available.
 
 **Test.** `empties_a_drained_dead_node_beside_another_dead_node` in `crates/log/src/controller/planner/tests.rs`.
+
+`node drain` now fails after its `--timeout` if no running node can take a replica, instead of waiting without end. Test:
+`a_drain_fails_while_its_only_spare_node_is_down` in `crates/cli/tests/cluster/startup.rs`.

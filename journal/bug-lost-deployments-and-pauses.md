@@ -22,6 +22,7 @@ would end later pauses of single keys in the intact shards.
 
 **Cost.** After a recovery of the metadata group, releases wait until every shard has a leader.
 
-**What remains.** Before format version 4 is active, the list cannot be stored.
+**What remains.** Before format version 4 is active, the list cannot be stored. Expected failure:
+`a_release_reuses_no_lost_id_before_version_4`.
 
 **Tests.** `crates/cli/tests/cluster/interface/lost_changes.rs`.

@@ -54,7 +54,10 @@ impl ReachableReplicas {
         group: GroupId,
         current_counts: &BTreeMap<NodeId, usize>,
     ) -> Result<(), Error> {
-        let leader = self.list_latest_history(group).find_map(|(_, replica)| replica.leader);
+        // A sole voter decides itself whether it serves this client.
+        let leader = (self.list_latest_history(group))
+            .filter(|(other, replica)| *other != node || replica.voters != [node])
+            .find_map(|(_, replica)| replica.leader);
         let current_nodes = self.list_current_nodes(group).into_iter();
         let selected = current_nodes.max_by_key(|node| (current_counts.get(node), Reverse(*node)));
         match (leader, selected) {

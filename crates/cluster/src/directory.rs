@@ -2,13 +2,15 @@
 //!
 //! ```text
 //! authority.json    the private keys that sign certificates; no node needs it
+//! change.lock       held by the command that creates the cluster or adds a node
 //! nodes/NODE_ID/    everything that one node needs, to be copied to its machine
 //! nodes/client-0/   the administrator's certificate and token
 //! ```
 
 use std::{
     collections::BTreeSet,
-    fs,
+    fs::{self, File},
+    os::unix::fs::OpenOptionsExt,
     path::{Path, PathBuf},
 };
 
@@ -34,6 +36,7 @@ use crate::{
     rotation::{AUTHORITY_FILE, Authorities},
 };
 
+const LOCK_FILE: &str = "change.lock";
 const NODES_DIRECTORY: &str = "nodes";
 /// Becomes `NODES_DIRECTORY` when it is complete.
 const PARTIAL_DIRECTORY: &str = "nodes.partial";
@@ -114,6 +117,15 @@ impl ClusterDirectory {
         path.join(NODES_DIRECTORY).is_dir()
     }
 
+    /// Waits until no other command creates nodes in `path`. The result holds the lock.
+    pub fn lock_changes(path: &Path) -> Result<File, ClusterError> {
+        let path = path.join(LOCK_FILE);
+        let file = File::options().create(true).append(true).mode(0o600).open(&path);
+        Ok(file
+            .and_then(|file| file.lock().map(|()| file))
+            .map_err(map_file_error("lock", &path))?)
+    }
+
     /// Creates a cluster of `nodes` and an administrator's client, completely or not at all.
     pub fn create(
         path: &Path,
@@ -121,6 +133,8 @@ impl ClusterDirectory {
         nodes: &[NodeSpec],
     ) -> Result<Self, ClusterError> {
         let mut map = build_cluster_map(settings, nodes)?;
+        files::create_private_directory(path)?;
+        let _lock = Self::lock_changes(path)?;
         // An authority can be in use although its node directories have been moved or deleted.
         let has_authority =
             path.join(AUTHORITY_FILE).exists() && !path.join(PARTIAL_DIRECTORY).exists();
@@ -330,4 +344,34 @@ fn build_cluster_map(
     map.nodes = nodes.iter().map(describe_node).collect();
     assign_initial_placements(&mut map, shard_count);
     Ok(map)
+}
+
+#[cfg(test)]
+mod tests {
+    use std::{sync::Barrier, thread};
+
+    use super::*;
+
+    #[test]
+    fn one_of_several_concurrent_creations_succeeds_whole() {
+        let (directory, barrier) = (tempfile::tempdir().unwrap(), Barrier::new(8));
+        let create_cluster = || {
+            let spec = NodeSpec::new_client(NodeId::new(Role::Log, 0));
+            let address = "127.0.0.1:7401".to_owned();
+            let spec =
+                NodeSpec { listen_address: address.clone(), advertised_address: address, ..spec };
+            barrier.wait();
+            ClusterDirectory::create(directory.path(), &ClusterSettings::default(), &[spec])
+        };
+        let results = thread::scope(|scope| {
+            [(); 8].map(|()| scope.spawn(create_cluster)).map(|thread| thread.join().unwrap())
+        });
+        let is_refused = |result: &&_| matches!(result, Err(ClusterError::AlreadyExists(_)));
+        assert_eq!(results.iter().filter(is_refused).count(), 7);
+        let created = results.into_iter().flatten().next().unwrap();
+        for node in created.list_nodes().unwrap() {
+            let cluster_id = created.load_node(node).unwrap().cluster_id;
+            assert_eq!(cluster_id, created.authorities.get_cluster_id());
+        }
+    }
 }

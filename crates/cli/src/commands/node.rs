@@ -1,13 +1,18 @@
 //! `tailfold node`: changes the membership of a running cluster.
 
-use std::{collections::BTreeSet, time::Duration};
+use std::{
+    collections::BTreeSet,
+    time::{Duration, Instant},
+};
 
 use anyhow::{bail, ensure};
 use serde::Serialize;
 use serde_json::json;
 use tailfold_client::{Client, ClusterStatus};
 use tailfold_cluster::{ClusterDirectory, NodeSpec};
-use tailfold_protocol::{NodeId, Role, metadata::Change};
+use tailfold_protocol::{
+    NodeId, Role, cluster::NodeInfo, metadata::Change, version::FormatVersion,
+};
 
 use super::{
     init::finish_creation,
@@ -74,11 +79,17 @@ enum Command {
 
 pub async fn run_command(arguments: Arguments) -> anyhow::Result<()> {
     let Arguments { command, cluster, output } = arguments;
-    let client = cluster.connect_client().await?;
+    let is_override = matches!(command, Command::ForceConfirm(_) | Command::ForceSoleVoter(_));
+    let client = match cluster.connect_client().await {
+        // Disks that were put back can have only maps that precede this client's.
+        Err(_) if is_override => Client::start(cluster.load_client_config()?)?,
+        result => result?,
+    };
     let (change, message) = match command {
         Command::List => return list_nodes(&client, output).await,
         Command::Add { role, addresses } => {
             let directory = ClusterDirectory::open(&cluster.cluster)?;
+            let _lock = ClusterDirectory::lock_changes(directory.get_path())?;
             let nodes = add_nodes(&client, &directory, role, &addresses).await?;
             return finish_creation(&directory, nodes, None, output);
         }
@@ -92,7 +103,7 @@ pub async fn run_command(arguments: Arguments) -> anyhow::Result<()> {
             let message = if no_wait {
                 format!("{node} is draining.")
             } else {
-                wait_for_drain(&client, node).await?
+                wait_for_drain(&client, node, cluster.timeout).await?
             };
             return output
                 .print_result(&json!({ "cluster_map_version": map.version }), |_| message);
@@ -142,12 +153,26 @@ async fn add_nodes(
     let archive = if role == Role::Log { client.fetch_archive_config().await? } else { None };
     let mut nodes = Vec::new();
     for address in addresses {
-        let spec = address.build_spec(directory.allocate_id(role, &map)?);
-        let address = &spec.advertised_address;
-        if let Some((other, _)) = map.nodes.iter().find(|(_, info)| info.address == *address) {
-            bail!("{other} already has the address {address}; remove it first or use another port");
-        }
-        map = client.register_node(spec.id, address, &spec.zone).await?;
+        // A command with another copy of the cluster directory can take the id first.
+        let spec = loop {
+            let spec = address.build_spec(directory.allocate_id(role, &map)?);
+            let (node, address, zone) = (spec.id, &spec.advertised_address, spec.zone.clone());
+            if let Some((other, _)) = map.nodes.iter().find(|(_, info)| info.address == *address) {
+                bail!(
+                    "{other} already has the address {address}; remove it first or use another port"
+                );
+            }
+            let info = NodeInfo { address: address.clone(), zone, is_draining: false };
+            let change = if map.active_version >= FormatVersion::V4 {
+                Change::AddNode { node, info }
+            } else {
+                Change::RegisterNode { node, info }
+            };
+            map = client.apply_change(change, None).await?;
+            if map.nodes.get(&node).is_some_and(|info| info.address == *address) {
+                break spec;
+            }
+        };
         let mut config = directory.add_node(&spec, &map)?;
         if let Some(archive) = &archive {
             config.archive.clone_from(archive);
@@ -175,8 +200,27 @@ fn count_led_groups(status: &ClusterStatus, node: NodeId) -> usize {
     status.list_leaders().filter(|(leader, _)| *leader == node).count()
 }
 
-/// Returns the message for the user.
-async fn wait_for_drain(client: &Client, node: NodeId) -> anyhow::Result<String> {
+/// Returns whether a group must keep its replica on the log node `node` until another one starts. A group
+/// of more than three drops a dead node.
+fn lacks_spare_node(status: &ClusterStatus, node: NodeId) -> bool {
+    let map = &status.cluster_map;
+    let is_reachable = |node: &NodeId| status.log_nodes.get(node).is_some_and(Result::is_ok);
+    let active = || map.list_nodes(Role::Log).filter(|(_, info)| !info.is_draining);
+    map.list_groups().filter_map(|group| map.get_placement(group)).any(|placement| {
+        let replicas = &placement.replicas;
+        replicas.contains(&node)
+            && replicas.len() <= map.replica_count.into()
+            && (is_reachable(&node) || replicas.len() <= 3)
+            && active().all(|(other, _)| replicas.contains(&other) || !is_reachable(&other))
+    })
+}
+
+/// Returns the message for the user. Fails if no node can take the replicas for `timeout`.
+async fn wait_for_drain(
+    client: &Client,
+    node: NodeId,
+    timeout: Duration,
+) -> anyhow::Result<String> {
     let map = client.get_cluster_map();
     let active_count = map.list_nodes(node.role).filter(|(_, info)| !info.is_draining).count();
     ensure!(
@@ -186,8 +230,17 @@ async fn wait_for_drain(client: &Client, node: NodeId) -> anyhow::Result<String>
     );
     let keeps_replicas = node.role == Role::Log && active_count < map.replica_count.into();
     let spinner = create_spinner(&format!("Draining {node}"));
+    let mut spare_seen_at = Instant::now();
     loop {
         let status = client.fetch_cluster_status().await;
+        if keeps_replicas || !lacks_spare_node(&status, node) {
+            spare_seen_at = Instant::now();
+        }
+        ensure!(
+            spare_seen_at.elapsed() <= timeout,
+            "{node} is draining, but no running log node can take its replicas; start or add one, and \
+             the drain continues"
+        );
         let count = if keeps_replicas {
             count_led_groups(&status, node)
         } else {

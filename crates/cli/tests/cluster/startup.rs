@@ -355,3 +355,94 @@ async fn an_agent_that_can_dial_no_log_node_fetches_its_module() -> Result<()> {
     ensure!(process_input(&path).await? == 0);
     Ok(())
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn concurrent_additions_get_distinct_ids_also_from_copies_of_the_directory() -> Result<()> {
+    let _permit = acquire_cluster_permit().await;
+    let directory = tempfile::tempdir()?;
+    let paths = ["cluster", "copy"].map(|name| directory.path().join(name));
+    let mut cluster = start_small_cluster(&paths[0])?;
+    cluster.kill_nodes();
+    ensure!(Command::new("cp").arg("-a").args(&paths).status().await?.success());
+    cluster.start_nodes()?;
+    let (mut ports, mut additions) = (PortAllocator::new(None), Vec::new());
+    for path in paths.iter().cycle().take(8) {
+        let (address, path) = (ports.allocate_address()?, path.display());
+        let arguments = format!("node add agent {address} --timeout 60s --cluster {path}");
+        additions.push(async move { run_json_command(&arguments).await });
+    }
+    let results = futures_util::future::try_join_all(additions).await?;
+    let map = Client::connect(cluster.get_client_config()).await?.fetch_cluster_map().await?;
+    for node in results.iter().map(|result| &result["nodes"][0]) {
+        let id: NodeId = node["id"].as_str().context("no id")?.parse()?;
+        ensure!(node["address"] == map.nodes[&id].address, "{node}");
+    }
+    Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_drain_fails_while_its_only_spare_node_is_down() -> Result<()> {
+    let _permit = acquire_cluster_permit().await;
+    let directory = tempfile::tempdir()?;
+    let path = directory.path().join("cluster");
+    let cluster = start_small_cluster(&path)?;
+    let client = Client::connect(cluster.get_client_config()).await?;
+    let mut ports = PortAllocator::new(None);
+    client
+        .register_node(NodeId::new(Role::Log, 3), &ports.allocate_address()?.to_string(), "")
+        .await?;
+    let arguments = format!("node drain log-0 --timeout 5s --cluster {}", path.display());
+    let has_failed = async || {
+        let result = run_json_command(&arguments).await;
+        format!("{result:?}").contains("no running log node can take its replicas")
+    };
+    wait_until("the drain names the cause", has_failed).await
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_first_disk_that_is_put_back_names_the_later_map_and_resumes_by_an_override() -> Result<()>
+{
+    let _permit = acquire_cluster_permit().await;
+    let directory = tempfile::tempdir()?;
+    let (path, image) = (directory.path().join("cluster"), directory.path().join("image"));
+    let mut options =
+        LocalOptions { log_node_count: 1, agent_count: 1, ..LocalOptions::new(BINARY) };
+    (options.settings.shard_count, options.settings.lane_count) = (1, 1);
+    options.settings.replica_count = 3;
+    let mut cluster = tokio::task::block_in_place(|| LocalCluster::start(&path, options))?;
+    ensure!(process_input(&path).await? == 0);
+    let first = cluster.get_config(NodeId::new(Role::Log, 0))?.clone();
+    cluster.kill_node(first.id)?;
+    ensure!(Command::new("cp").arg("-a").args([&first.data_dir, &image]).status().await?.success());
+    cluster.start_nodes()?;
+    let client = Client::connect(cluster.get_client_config()).await?;
+    tokio::task::block_in_place(|| cluster.add_node(Role::Log))?;
+    let has_grown = async || {
+        let map = client.get_cluster_map();
+        map.is_replicated() && map.shards[0].replicas.len() == 2
+    };
+    wait_until("the groups are placed on both nodes", has_grown).await?;
+    let later_map = client.get_cluster_map().clone_for_directory(Role::Client);
+    drop(client);
+
+    cluster.kill_nodes();
+    let map_path = path.join("nodes/client-0").join(tailfold_transport::config::CLUSTER_MAP_FILE);
+    tailfold_transport::files::write_json(&map_path, &later_map)?;
+    fs::remove_dir_all(&first.data_dir)?;
+    fs::rename(&image, &first.data_dir)?;
+    crate::support::delete_marks(&first)?;
+    [first.id, NodeId::new(Role::Agent, 0)]
+        .into_iter()
+        .try_for_each(|node| cluster.start_node(node, &[]))?;
+    let run_command = async |command: &str| {
+        run_json_command(&format!("{command} --timeout 3s --cluster {}", path.display())).await
+    };
+    let names_cause =
+        async || format!("{:?}", run_command("retention").await).contains("earlier cluster map");
+    wait_until("a command names the cause", names_cause).await?;
+    let is_overridden =
+        async || run_command("node force-sole-voter log-0 --accept-data-loss").await.is_ok();
+    wait_until("the override is accepted", is_overridden).await?;
+    ensure!(process_input(&path).await? == 1);
+    Ok(())
+}

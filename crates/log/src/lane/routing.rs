@@ -268,6 +268,10 @@ impl Lane {
                 let replica = self.find_replica_to_override(session, group);
                 replica.and_then(Replica::force_confirmation).map(|()| Response::Done)
             }
+            Request::ForceSoleVoter if self.lacks_clients_map(session, group) => {
+                let replica = self.find_replica_to_override(session, group);
+                replica.and_then(Replica::override_later_voters).map(|()| Response::Done)
+            }
             Request::ForceSoleVoter => {
                 let replica = self.find_replica_to_override(session, group);
                 replica.and_then(Replica::force_sole_voter).map(|()| Response::Done)

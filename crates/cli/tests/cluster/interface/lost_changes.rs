@@ -2,24 +2,27 @@
 
 use serde_json::json;
 use tailfold_client::Client;
+use tailfold_cluster::LocalCluster;
 use tailfold_protocol::{
-    Error, GroupId, NodeId,
+    Error, GroupId, NodeId, Role,
+    metadata::Change,
     shard::{ShardRequest, ShardResponse},
 };
 
 use super::{
     fixture::{ECHO_MODULE, Fixture},
+    retried_changes::{deploy_echo_module, start_version_3_cluster},
     rewinds::{kill_caught_up_nodes, list_log_nodes},
 };
-use crate::support::wait_until;
+use crate::support::{acquire_cluster_permit, wait_until};
 
 /// Kills log-0 and log-1, and continues the metadata group and `shards` from the stopped log-2.
 /// Returns log-1, whose start gives the other shards a current majority.
-async fn rewind_groups(fixture: &mut Fixture, shards: &[GroupId]) -> (Client, NodeId) {
-    let [lost, current, lagging] = list_log_nodes(fixture).map(|(node, _)| node);
-    [lost, current].into_iter().for_each(|node| fixture.cluster.kill_node(node).unwrap());
-    fixture.cluster.start_node(lagging, &[]).unwrap();
-    let client = Client::start(fixture.cluster.get_client_config()).unwrap();
+async fn rewind_groups(cluster: &mut LocalCluster, shards: &[GroupId]) -> (Client, NodeId) {
+    let [lost, current, lagging] = [0, 1, 2].map(|index| NodeId::new(Role::Log, index));
+    [lost, current].into_iter().for_each(|node| cluster.kill_node(node).unwrap());
+    cluster.start_node(lagging, &[]).unwrap();
+    let client = Client::start(cluster.get_client_config()).unwrap();
     for &group in shards.iter().chain(&[GroupId::METADATA]) {
         let is_overridden = async || client.force_sole_voter(lagging, group).await.is_ok();
         wait_until("the override is accepted", is_overridden).await.unwrap();
@@ -46,7 +49,7 @@ async fn a_release_waits_for_the_shards_that_have_a_lost_deployment() {
     stop_last_log_node(&mut fixture).await;
     assert_eq!(deploy(&fixture, "third").await, 3);
 
-    let (client, current) = rewind_groups(&mut fixture, &[GroupId(0)]).await;
+    let (client, current) = rewind_groups(&mut fixture.cluster, &[GroupId(0)]).await;
     let result =
         client.with_timeout(std::time::Duration::from_secs(2)).roll_back("echo", None).await;
     assert!(matches!(result, Err(Error::Unavailable(_))), "{result:?}");
@@ -78,7 +81,7 @@ async fn a_lost_pause_and_a_lost_resumption_reach_the_rewound_shards() {
     fixture.run_command("pause echo", "").await.get_text();
     fixture.run_command("resume resumed", "").await.get_text();
 
-    let (client, current) = rewind_groups(&mut fixture, &[GroupId(0), GroupId(1)]).await;
+    let (client, current) = rewind_groups(&mut fixture.cluster, &[GroupId(0), GroupId(1)]).await;
     fixture.cluster.start_node(current, &[]).unwrap();
     for (name, is_paused) in [("echo", true), ("resumed", false)] {
         let app = client.find_application(name).await.unwrap();
@@ -92,4 +95,32 @@ async fn a_lost_pause_and_a_lost_resumption_reach_the_rewound_shards() {
             wait_until(&description, is_expected).await.unwrap();
         }
     }
+}
+
+/// A known issue: version 3 cannot store which shards have reported.
+#[tokio::test]
+#[should_panic(expected = "the rollback reused the id of a lost deployment")]
+async fn a_release_reuses_no_lost_id_before_version_4() {
+    let _permit = acquire_cluster_permit().await;
+    let directory = tempfile::tempdir().unwrap();
+    let (mut cluster, client) = start_version_3_cluster(directory.path()).await.unwrap();
+    deploy_echo_module(&client, 2, Default::default()).await.unwrap();
+    let get_applied_index = async |index| {
+        let status = client.fetch_log_node_status(NodeId::new(Role::Log, index)).await.ok()?;
+        Some(status.lanes.last()?.replicas.first()?.applied_index)
+    };
+    let is_caught_up = async || {
+        let indexes = [0, 1, 2].map(&get_applied_index);
+        let indexes = futures_util::future::join_all(indexes).await;
+        indexes[2].is_some() && indexes.iter().all(|index| *index <= indexes[2])
+    };
+    wait_until("log-2 has the deployment", is_caught_up).await.unwrap();
+    cluster.kill_node(NodeId::new(Role::Log, 2)).unwrap();
+    deploy_echo_module(&client, 3, Default::default()).await.unwrap();
+
+    let (client, _) = rewind_groups(&mut cluster, &[]).await;
+    let change = Change::Rollback { app: "echo".into(), allows_state_change: false };
+    let result = client.apply_change(change, None).await;
+    let id = result.map(|map| map.applications[0].latest_deployment.0);
+    assert_ne!(id, Ok(3), "the rollback reused the id of a lost deployment");
 }

@@ -133,7 +133,7 @@ fn build_echo_module(index: u32) -> String {
     format!("{fields} (global i32 (i32.const {index})))")
 }
 
-async fn deploy_echo_module(
+pub async fn deploy_echo_module(
     client: &Client,
     index: u32,
     options: DeployOptions,
@@ -252,7 +252,7 @@ async fn a_gateway_refuses_a_delayed_request_that_was_overtaken() {
         .await;
 }
 
-async fn start_version_3_cluster(directory: &Path) -> anyhow::Result<(LocalCluster, Client)> {
+pub async fn start_version_3_cluster(directory: &Path) -> anyhow::Result<(LocalCluster, Client)> {
     let mut options = LocalOptions::new(BINARY);
     (options.settings.shard_count, options.settings.format_version) = (2, FormatVersion::V3);
     let mut cluster = LocalCluster::open(directory, options)?;

@@ -4,7 +4,7 @@
 //! it has evidence. With a cluster map that records the override, it elects no leader. With a notice from
 //! the new history, its replicas are deleted, unless they have saved inputs since the override.
 
-use tailfold_protocol::{GroupId, Timestamp, replication::Membership};
+use tailfold_protocol::{Error, GroupId, Timestamp, replication::Membership};
 
 use super::is_abandoned;
 use crate::{lane_io::LaneInfo, replica::Replica};
@@ -31,6 +31,13 @@ impl Replica {
             tracing::error!(%group, "the cluster map records an override that this replica lacks");
         }
         self.raft.set_superseded(is_superseded);
+    }
+
+    /// Continues from a sole voter's disk that an operator has put back, although the group has had
+    /// other voters since. The replica can be leading, for clients that do not know of those.
+    pub fn override_later_voters(&mut self) -> Result<(), Error> {
+        tracing::warn!(group = %self.group, "an operator abandoned the group's later voters");
+        self.raft.force_sole_voter().map_err(|error| Error::InvalidRequest(error.to_string()))
     }
 
     /// Handles a leader's notice that this node is not in `membership`. Returns whether it justifies
