@@ -10,8 +10,8 @@ no state that it expects. `DeleteGroups`, `OffsetDelete` and a delayed connectio
 
 **Fix.** `groups/fence.rs`. A request was sent after its connection opened, so the connection bounds its age without a clock. A
 gateway sees from the stored revision that another one has coordinated a group, and refuses changes from connections that are
-older than that discovery. It also refuses a connection that a later one has overtaken, which
-bug-kafka-offset-reset.md narrows. No format changes.
+older than that discovery. It also refuses a connection that a later one has overtaken; see
+bug-kafka-offset-reset.md for clients without a member id. No format changes.
 
 **Rejected.**
 

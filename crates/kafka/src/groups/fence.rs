@@ -4,6 +4,9 @@
 //! stands in for that: the request was sent after the connection's [`Stamp`] was taken. A client
 //! abandons a request only by closing the connection, and retries on another gateway or on a later
 //! connection.
+//!
+//! Clients without a member id cannot be told apart, and admin clients do not retry a refusal. So if
+//! another connection's change has overtaken theirs, a [`crate::peer_probe`] decides.
 
 use std::{
     collections::BTreeMap,
@@ -46,23 +49,21 @@ impl ConnectionStamp {
     }
 }
 
-/// The commits of one partition on the latest connection that has made any.
-struct ConnectionCommits {
+/// The last commit of one partition, or the last deletion.
+#[derive(Default)]
+struct Change {
     connection: Stamp,
     member_id: String,
-    first_offset: i64,
-    last_offset: i64,
+    admitted_at: Stamp,
 }
 
-impl ConnectionCommits {
-    /// Returns whether these have replaced a commit of `offset` on an earlier connection.
-    ///
-    /// Unrelated clients share the empty `member_id`, and admin clients do not retry a refusal. Only
-    /// a retry identifies such a client: it is the first commit of the later connection.
-    fn has_replaced_commit(&self, member_id: &str, offset: i64) -> bool {
-        let is_replaced_retry = offset == self.first_offset && offset != self.last_offset;
-        self.member_id == member_id && (!member_id.is_empty() || is_replaced_retry)
-    }
+/// What is known about the age of a request.
+#[derive(Clone, Copy)]
+pub(super) struct RequestStamps {
+    pub connection: Stamp,
+    /// The client still had the connection open after this.
+    pub confirmed_at: Option<Stamp>,
+    pub now: Stamp,
 }
 
 /// What this gateway knows about the changes of one group. It outlives the group's task.
@@ -73,8 +74,10 @@ pub(super) struct ChangeFence {
     /// No other gateway has coordinated the group since then.
     takeover: Stamp,
     takeover_generation_id: i32,
-    commits: BTreeMap<(AppId, GroupId), ConnectionCommits>,
-    deletion: Stamp,
+    commits: BTreeMap<(AppId, GroupId), Change>,
+    deletion: Change,
+    /// The latest connection that has made a change.
+    latest_connection: Stamp,
 }
 
 impl ChangeFence {
@@ -87,43 +90,59 @@ impl ChangeFence {
         self.revision = stored.revision;
     }
 
-    /// A consumer that assigns its own partitions has an empty `member_id` and no generation.
+    /// Returns false if the decision needs `stamps.confirmed_at`. A consumer that assigns its own
+    /// partitions has an empty `member_id` and no generation.
     pub fn admit_commit(
         &mut self,
-        connection: Stamp,
+        stamps: RequestStamps,
         (member_id, generation_id): (&str, i32),
         offsets: &GroupOffsets,
-    ) -> Result<(), ResponseError> {
-        let is_replaced = offsets.iter().any(|(partition, committed)| {
-            self.commits.get(partition).is_some_and(|commits| {
-                connection < commits.connection
-                    && commits.has_replaced_commit(member_id, committed.offset)
-            })
-        });
-        if (connection < self.takeover && generation_id <= self.takeover_generation_id)
-            || is_replaced
-        {
+    ) -> Result<bool, ResponseError> {
+        let connection = stamps.connection;
+        let mut commits = offsets.keys().filter_map(|partition| self.commits.get(partition));
+        if connection < self.takeover && generation_id <= self.takeover_generation_id {
+            return Err(FENCED_CODE);
+        } else if !member_id.is_empty() {
+            if commits.any(|last| last.member_id == member_id && connection < last.connection) {
+                return Err(FENCED_CODE);
+            }
+        } else if stamps.confirmed_at.is_none() {
+            // A commit of this connection has passed the deletions before it.
+            let is_overtaken = |partition| {
+                let changes = self.commits.get(partition).into_iter().chain([&self.deletion]);
+                (changes.max_by_key(|change| change.admitted_at)).is_some_and(|last| {
+                    last.connection != connection && connection < last.admitted_at
+                })
+            };
+            if offsets.keys().any(is_overtaken) {
+                return Ok(false);
+            }
+        }
+        self.admit_connection(stamps)?;
+        for partition in offsets.keys() {
+            let (member_id, admitted_at) = (member_id.to_owned(), stamps.now);
+            self.commits.insert(*partition, Change { connection, member_id, admitted_at });
+        }
+        Ok(true)
+    }
+
+    /// Expects `stamps.confirmed_at`.
+    pub fn admit_deletion(&mut self, stamps: RequestStamps) -> Result<(), ResponseError> {
+        let RequestStamps { connection, now: admitted_at, .. } = stamps;
+        if connection < self.takeover {
             return Err(FENCED_CODE);
         }
-        for (partition, committed) in offsets {
-            let previous = self.commits.get(partition).filter(|other| other.member_id == member_id);
-            let first_offset = match previous {
-                Some(previous) if previous.connection > connection => continue,
-                Some(previous) if previous.connection == connection => previous.first_offset,
-                _ => committed.offset,
-            };
-            let (member_id, last_offset) = (member_id.to_owned(), committed.offset);
-            let commits = ConnectionCommits { connection, member_id, first_offset, last_offset };
-            self.commits.insert(*partition, commits);
-        }
+        self.admit_connection(stamps)?;
+        self.deletion = Change { connection, admitted_at, ..Change::default() };
         Ok(())
     }
 
-    pub fn admit_deletion(&mut self, connection: Stamp) -> Result<(), ResponseError> {
-        if connection < self.takeover.max(self.deletion) {
+    /// The client can have abandoned the request since its confirmation, and reconnected.
+    fn admit_connection(&mut self, stamps: RequestStamps) -> Result<(), ResponseError> {
+        if stamps.confirmed_at.is_some_and(|stamp| stamp < self.latest_connection) {
             return Err(FENCED_CODE);
         }
-        self.deletion = connection;
+        self.latest_connection = self.latest_connection.max(stamps.connection);
         Ok(())
     }
 }

@@ -57,6 +57,21 @@ pub async fn create_token(fixture: &Fixture, arguments: &str) -> String {
     fixture.run_command(&format!("token create {arguments}"), "").await.get_text().trim().to_owned()
 }
 
+pub fn build_commit_request(
+    (member_id, generation_id): (&StrBytes, i32),
+    offset: i64,
+) -> OffsetCommitRequest {
+    let partition = OffsetCommitRequestPartition::default().with_committed_offset(offset);
+    let topic = OffsetCommitRequestTopic::default()
+        .with_name(TopicName("echo.outputs".into()))
+        .with_partitions(vec![partition]);
+    OffsetCommitRequest::default()
+        .with_group_id(get_group_id())
+        .with_member_id(member_id.clone())
+        .with_generation_id_or_member_epoch(generation_id)
+        .with_topics(vec![topic])
+}
+
 pub struct Peer(pub KafkaConnection);
 
 impl Peer {
@@ -111,18 +126,10 @@ impl Peer {
 
     pub async fn commit_offset(
         &mut self,
-        (member_id, generation_id): (&StrBytes, i32),
+        member: (&StrBytes, i32),
         offset: i64,
     ) -> Result<(), ResponseError> {
-        let partition = OffsetCommitRequestPartition::default().with_committed_offset(offset);
-        let topic = OffsetCommitRequestTopic::default()
-            .with_name(TopicName("echo.outputs".into()))
-            .with_partitions(vec![partition]);
-        let request = OffsetCommitRequest::default()
-            .with_group_id(get_group_id())
-            .with_member_id(member_id.clone())
-            .with_generation_id_or_member_epoch(generation_id)
-            .with_topics(vec![topic]);
+        let request = build_commit_request(member, offset);
         parse_code(self.send_request(request).await.topics[0].partitions[0].error_code)
     }
 
