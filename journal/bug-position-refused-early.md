@@ -41,6 +41,11 @@ A position with a prefix is still refused early if one of its workloads has an o
 of the horizon apart (as configured at the time). Its consumer is then behind by over 15/16 of the horizon. A position before an
 expired output of version 3 is judged by its application. `covers_no_short_idle_period` shows the first case.
 
+A second review built no fix either. A consumer usually stands one past its last output, so only the exact sequence of the workload's last
+expired output decides, and finer runs or a bitmap of marks only move the limit. That sequence could be stored once with each step, as a
+link to the workload's previous output. It changes the record format, and makes a subscription's start read a segment or the archive for each
+selected workload. Outputs of version 3 have no such link, and can be trimmed, so their case has no fix.
+
 ## A regression: an accepted position hid a rewind
 
 A model's independent test of this fix resumed a cursor with a prefix that had passed removed outputs, after other keys' later

@@ -49,6 +49,8 @@ struct Peer {
 pub(crate) struct View {
     peers: BTreeMap<NodeId, Peer>,
     unreachable_shards: Vec<GroupId>,
+    /// For each of those, the start of the first round that it missed, and their number since.
+    outages: BTreeMap<GroupId, (Instant, u32)>,
     /// The start of the last round that a shard's leader answered.
     contacted_at: Option<Instant>,
     failed_round_count: u32,
@@ -81,6 +83,21 @@ impl View {
         let (absent, present): (Vec<_>, Vec<_>) =
             self.peers.keys().partition(|node| self.is_absent(**node));
         if present.is_empty() { absent } else { present }
+    }
+
+    /// Returns how long `shard` has not answered, if that is longer than an election takes.
+    pub fn measure_outage(&self, shard: GroupId) -> Option<Duration> {
+        let (started_at, round_count) = self.outages.get(&shard)?;
+        (*round_count >= FAILED_ROUND_COUNT).then(|| started_at.elapsed())
+    }
+
+    /// Follows [`Self::record_round`] for the round that began at `started_at`.
+    fn record_outages(&mut self, started_at: Instant) {
+        self.outages.retain(|shard, _| self.unreachable_shards.contains(shard));
+        for shard in &self.unreachable_shards {
+            let (_, round_count) = self.outages.entry(*shard).or_insert((started_at, 0));
+            *round_count = round_count.saturating_add(1);
+        }
     }
 
     fn create_heartbeat(&self) -> GatewayHeartbeat {
@@ -196,7 +213,8 @@ impl Presence {
             let (map, round_end) = (client.get_cluster_map(), sleep(HEARTBEAT_INTERVAL));
             let gateways = map.list_nodes(Role::Gateway).map(|(gateway, _)| gateway);
             let peers = Vec::from_iter(gateways.filter(|gateway| *gateway != node));
-            let contacted_at = Some(Instant::now());
+            let started_at = Instant::now();
+            let contacted_at = Some(started_at);
             // Version 2 has no heartbeats, so its gateways always trust their maps.
             if map.active_version < FormatVersion::V3 {
                 self.update_view(|view| *view = View { contacted_at, ..View::default() });
@@ -219,6 +237,7 @@ impl Presence {
             let was_isolated = self.get_view().is_isolated();
             self.update_view(|view| {
                 view.record_round(&peers, &responses);
+                view.record_outages(started_at);
                 if responses.iter().any(Option::is_some) {
                     view.contacted_at = contacted_at;
                 }
@@ -245,6 +264,22 @@ impl Presence {
         match self.get_view().is_isolated() {
             true => Err(Refusal::new(code, ConnectionError::Isolated)),
             false => Ok(()),
+        }
+    }
+
+    /// Fails if `shard` has an [outage](View::measure_outage) before `work` completes. A connection
+    /// serves one request at a time, so its requests for other shards would wait too.
+    pub(crate) async fn complete_unless_unavailable<T>(
+        &self,
+        shard: GroupId,
+        work: impl Future<Output = Result<T, Error>>,
+    ) -> Result<T, Error> {
+        tokio::select! {
+            biased;
+            () = self.wait_until(|view| view.measure_outage(shard).is_some()) => {
+                Err(Error::Unavailable(format!("shard {} does not answer heartbeats", shard.0)))
+            }
+            result = work => result,
         }
     }
 

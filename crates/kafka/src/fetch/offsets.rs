@@ -78,7 +78,12 @@ async fn find_offset(
 ) -> ListOffsetsPartitionResponse {
     let locate = async {
         let partition = caller.resolve_leader(topic, request.partition_index)?;
-        (locate_time(caller, partition, request.timestamp).await)
+        if request.timestamp < EARLIEST_TIMESTAMP {
+            let message = format!("timestamp={}, expected -2, -1 or a time", request.timestamp);
+            return Err(Refusal::new(ResponseError::UnsupportedVersion, message));
+        }
+        let search = locate_time(caller, partition, request.timestamp);
+        (caller.broker.presence.complete_unless_unavailable(partition.1, search).await)
             .map_err(Refusal::map_transient(ResponseError::NotLeaderOrFollower))
     };
     let response =

@@ -20,26 +20,22 @@ use kafka_protocol::{
     ResponseError,
     messages::{InitProducerIdRequest, InitProducerIdResponse, ProducerId},
 };
-use tailfold_protocol::{
-    GroupId,
-    kafka::{
-        KafkaCommand, KafkaProducerId, KafkaResponse, StreamId,
-        sequences::{BatchId, FirstBatch, WIRE_SEQUENCE_MODULUS},
-    },
+use tailfold_protocol::kafka::{
+    KafkaProducerId, StreamId,
+    sequences::{BatchId, FirstBatch, WIRE_SEQUENCE_MODULUS},
 };
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::{
     PendingAppend,
     key_conflicts::build_late_conflict_error,
-    parts::{PartSender, has_history},
+    parts::{PartSender, allocate_id, has_history},
     renumbering::EpochResults,
     segments::divide_batch,
     validation::InputBatch,
 };
 use crate::{
     access::Caller,
-    broker::describe_wrong_response,
     error::Refusal,
     records::{BatchHeader, ProducerSequence},
 };
@@ -119,7 +115,7 @@ impl BatchRun {
     ) -> Result<PendingAppend, Refusal> {
         let broker = &caller.broker;
         let segments = divide_batch(&caller.get_map(), &batch)?;
-        if self.sender.take_if(|sender| sender.is_outdated(broker)).is_some() {
+        if self.sender.take_if(|sender| sender.is_outdated(broker, &segments)).is_some() {
             self.completion.clone().await?;
         }
         let sender = match &mut self.sender {
@@ -139,8 +135,10 @@ impl BatchRun {
                     created_at: batch.get_max_timestamp(),
                     allocated_at: producer.get_allocation_time(),
                 };
-                self.sender
-                    .insert(PartSender::resume(broker, stream, &first_batch, &self.results).await?)
+                self.sender.insert(
+                    PartSender::resume(broker, stream, (&first_batch, &segments), &self.results)
+                        .await?,
+                )
             }
         };
         let previous = self.completion.clone().boxed();
@@ -179,17 +177,8 @@ impl IdempotentProducers {
             if request.transactional_id.is_some_and(|id| !id.is_empty()) {
                 return Err(Refusal::for_transaction());
             }
-            let shard =
-                GroupId(caller.broker.draw_random::<u32>() % caller.get_map().shards.len() as u32);
-            let result = match caller
-                .broker
-                .send_command(shard, KafkaCommand::AllocateProducerId { shard })
-                .await
-            {
-                Ok(KafkaResponse::ProducerId(id)) => Ok(id),
-                other => Err(other.map_or_else(|error| error, describe_wrong_response)),
-            };
-            result.map_err(Refusal::map_transient(ResponseError::CoordinatorLoadInProgress))
+            (allocate_id(&caller.broker).await)
+                .map_err(Refusal::map_transient(ResponseError::CoordinatorLoadInProgress))
         };
         let response = InitProducerIdResponse::default();
         match allocate.await {

@@ -12,7 +12,7 @@ use parking_lot::Mutex;
 use tailfold_protocol::{
     Error, GroupId,
     kafka::{
-        KafkaCommand, KafkaQuery, KafkaResponse, Part, StreamId,
+        KafkaCommand, KafkaProducerId, KafkaQuery, KafkaResponse, Part, StreamId,
         history::PartEvidence,
         sequences::{BatchId, FirstBatch, Pipeline, ResumeError, StreamReport},
     },
@@ -39,6 +39,8 @@ pub(super) struct PartSender {
     stream: StreamId,
     /// `None` before format version 4.
     pipeline_id: Option<u64>,
+    /// The shards without which the pipeline has started.
+    skipped_shards: Vec<GroupId>,
     guard: RepetitionGuard,
     progress: Arc<Mutex<Progress>>,
 }
@@ -68,12 +70,62 @@ fn convert_resume_error(error: ResumeError) -> Refusal {
     Refusal::new(code, error)
 }
 
+/// Asks a random shard, if possible one without an outage.
+pub(super) async fn allocate_id(broker: &Broker) -> Result<KafkaProducerId, Error> {
+    let mut shards = Vec::from_iter(broker.client.get_cluster_map().list_shards());
+    let index = broker.draw_random::<u32>() as usize % shards.len();
+    shards.rotate_left(index);
+    let is_available =
+        |shard: &&GroupId| broker.presence.get_view().measure_outage(**shard).is_none();
+    let available = shards.iter().find(is_available).copied();
+    let shard = available.unwrap_or(shards[0]);
+    let response = broker.send_command(shard, KafkaCommand::AllocateProducerId { shard });
+    let response = match available {
+        Some(_) => broker.presence.complete_unless_unavailable(shard, response).await?,
+        None => response.await?,
+    };
+    match response {
+        KafkaResponse::ProducerId(id) => Ok(id),
+        other => Err(describe_wrong_response(other)),
+    }
+}
+
+fn has_records(segments: &[Segment], shard: GroupId) -> bool {
+    segments.iter().any(|segment| segment.find_records(shard).is_some())
+}
+
+/// Returns the shards that have been unavailable since before the producer received its id, unless
+/// `segments` need one. They have no part of the producer, under whatever sequences it sent them.
+async fn list_skippable_shards(
+    broker: &Broker,
+    batch: &FirstBatch,
+    segments: &[Segment],
+) -> Result<Vec<GroupId>, Refusal> {
+    let outages = broker
+        .client
+        .get_cluster_map()
+        .list_shards()
+        .filter_map(|shard| Some((shard, broker.presence.get_view().measure_outage(shard)?)));
+    let outages = Vec::from_iter(outages);
+    if outages.is_empty() || outages.iter().any(|(shard, _)| has_records(segments, *shard)) {
+        return Ok(Vec::new());
+    }
+    // Ids have the shards' time, which a gateway does not otherwise know.
+    let now = allocate_id(broker).await.map_err(convert_shard_error)?.get_allocation_time();
+    let age = now.duration_since(batch.allocated_at);
+    Ok(outages.into_iter().filter_map(|(shard, outage)| (age <= outage).then_some(shard)).collect())
+}
+
+/// Returns the default for each of `skipped_shards`.
 async fn collect_reports(
     broker: &Broker,
-    command: KafkaCommand,
+    command: &KafkaCommand,
+    skipped_shards: &[GroupId],
 ) -> Result<Vec<StreamReport>, Refusal> {
-    let command = &command;
     let reports = broker.client.get_cluster_map().list_shards().map(|shard| async move {
+        if skipped_shards.contains(&shard) {
+            return Ok(StreamReport::default());
+        }
         match broker.send_command(shard, command.clone()).await? {
             KafkaResponse::Stream(report) => Ok(report),
             other => Err(describe_wrong_response(other)),
@@ -90,13 +142,18 @@ impl PartSender {
     pub async fn resume(
         broker: &Broker,
         stream: StreamId,
-        batch: &FirstBatch,
+        (batch, segments): (&FirstBatch, &[Segment]),
         results: &EpochResults,
     ) -> Result<Self, Refusal> {
         let epoch = batch.epoch;
         let pipeline_id = has_history(broker).then(|| broker.draw_random());
         let resume = KafkaCommand::ResumeStream { stream, epoch, pipeline_id };
-        let reports = collect_reports(broker, resume).await?;
+        let mut skipped_shards = list_skippable_shards(broker, batch, segments).await?;
+        let mut reports = collect_reports(broker, &resume, &skipped_shards).await?;
+        if !skipped_shards.is_empty() && !Pipeline::can_resume_without_shards(batch, &reports) {
+            skipped_shards.clear();
+            reports = collect_reports(broker, &resume, &[]).await?;
+        }
         let error = match Pipeline::resume(batch, &reports) {
             Ok(pipeline) => {
                 let shards = (0..).map(GroupId).zip(&reports);
@@ -107,6 +164,7 @@ impl PartSender {
                 return Ok(Self {
                     stream,
                     pipeline_id,
+                    skipped_shards,
                     guard,
                     progress: Arc::new(progress.into()),
                 });
@@ -115,7 +173,7 @@ impl PartSender {
             // it that is still in flight through another connection must not be saved afterward.
             Err(ResumeError::Gap { .. }) if batch.is_oldest_pending => {
                 let seal = KafkaCommand::SealStream { stream, epoch };
-                let result = Pipeline::resume(batch, &collect_reports(broker, seal).await?);
+                let result = Pipeline::resume(batch, &collect_reports(broker, &seal, &[]).await?);
                 result.expect_err("a sealed epoch has no pipeline")
             }
             Err(error) => error,
@@ -123,9 +181,11 @@ impl PartSender {
         Err(convert_resume_error(error))
     }
 
-    /// Returns whether the pipeline started before the activation of format version 4.
-    pub fn is_outdated(&self, broker: &Broker) -> bool {
-        self.pipeline_id.is_none() && has_history(broker)
+    /// Returns whether the pipeline started before the activation of format version 4, or without a
+    /// shard that `segments` need.
+    pub fn is_outdated(&self, broker: &Broker, segments: &[Segment]) -> bool {
+        (self.pipeline_id.is_none() && has_history(broker))
+            || self.skipped_shards.iter().any(|shard| has_records(segments, *shard))
     }
 
     /// Sends the `segments` of `batch`, or refuses it before any is sent. The result succeeds once

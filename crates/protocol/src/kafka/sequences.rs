@@ -291,6 +291,18 @@ impl Pipeline {
         })
     }
 
+    /// Returns whether [`Self::resume`] needs no more than `reports`, in which the default stands for
+    /// a shard without a part of the stream. The pipeline must send no part to such a shard.
+    ///
+    /// A later epoch and a gap must be known to every shard, and so must any record of an expiry.
+    pub fn can_resume_without_shards(first_batch: &FirstBatch, reports: &[StreamReport]) -> bool {
+        let result = Self::resume(&FirstBatch { follows_refusal: false, ..*first_batch }, reports);
+        first_batch.epoch == 0
+            && find_removal(first_batch.allocated_at, reports, |report| report.expired_through)
+                .is_none()
+            && matches!(result, Ok(_) | Err(ResumeError::HistoryFull))
+    }
+
     /// Returns whether an earlier pipeline has saved a part of the next batch or of a later one.
     pub fn is_next_batch_started(&self) -> bool {
         self.next_sequence < self.resumed_saved_end

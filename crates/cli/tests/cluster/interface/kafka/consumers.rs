@@ -14,6 +14,7 @@ use super::support::{KEY_COUNT, Peer, SHARD_COUNT, build_batch, parse_code};
 use crate::interface::fixture::{ECHO_MODULE, Fixture};
 
 pub const LATEST: i64 = -1;
+const MAX_TIMESTAMP: i64 = -3;
 const EARLIEST: i64 = -2;
 
 pub async fn find_offset(
@@ -22,14 +23,23 @@ pub async fn find_offset(
     partition: i32,
     time_ms: i64,
 ) -> i64 {
+    query_offset(peer, topic, partition, time_ms).await.unwrap_or(-1)
+}
+
+pub async fn query_offset(
+    peer: &mut Peer,
+    topic: &'static str,
+    partition: i32,
+    time_ms: i64,
+) -> Result<i64, ResponseError> {
     let partition =
         ListOffsetsPartition::default().with_partition_index(partition).with_timestamp(time_ms);
     let topic = ListOffsetsTopic::default()
         .with_name(TopicName(topic.into()))
         .with_partitions(vec![partition]);
-    peer.send_request(ListOffsetsRequest::default().with_topics(vec![topic])).await.topics[0]
-        .partitions[0]
-        .offset
+    let response = peer.send_request(ListOffsetsRequest::default().with_topics(vec![topic])).await;
+    let partition = &response.topics[0].partitions[0];
+    parse_code(partition.error_code).map(|()| partition.offset)
 }
 
 pub async fn fetch_records(
@@ -90,6 +100,7 @@ async fn a_consumer_reaches_the_end_of_what_it_may_read() {
     assert!(end < find_offset(peer, "echo.outputs.outputs", 0, LATEST).await);
     assert_eq!(fetch_records(peer, "echo.outputs", (0, end)).await, Ok(Vec::new()));
     assert_eq!(find_offset(peer, "echo.outputs", 0, i64::MAX).await, -1);
+    assert_eq!(query_offset(peer, "echo.outputs", 0, MAX_TIMESTAMP).await, Err(UnsupportedVersion));
 
     let tenant =
         &mut Peer::connect_as(&fixture, "tenant --role consumer --app echo --key-prefix m7").await;

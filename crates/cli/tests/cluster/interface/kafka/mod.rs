@@ -9,3 +9,4 @@ mod repetitions;
 mod restore;
 mod stale_commits;
 pub(super) mod support;
+mod unavailable_shards;

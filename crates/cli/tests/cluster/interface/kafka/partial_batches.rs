@@ -18,7 +18,9 @@ use crate::{
     support::{acquire_cluster_permit, start_cluster, wait_until},
 };
 
-async fn deploy_and_connect(cluster: &ManagedCluster) -> anyhow::Result<(Client, AppId, Peer)> {
+pub(super) async fn deploy_and_connect(
+    cluster: &ManagedCluster,
+) -> anyhow::Result<(Client, AppId, Peer)> {
     let access = cluster.get_access();
     let client = access.connect_client(1, CLIENT_TIMEOUT).await?;
     let app = deploy_module(&client, "echo", ECHO_MODULE.as_bytes(), Default::default()).await?;
