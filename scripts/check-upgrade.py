@@ -138,7 +138,10 @@ class Cluster:
         return dict(self.run_command(self.clients[-1], "status")[0])
 
     def wait_until_healthy(self) -> None:
-        wait_until("the cluster is healthy", lambda: self.fetch_status()["is_healthy"])
+        try:
+            wait_until("the cluster is healthy", lambda: self.fetch_status()["is_healthy"])
+        except SystemExit as error:
+            sys.exit(f"{error}: {self.fetch_status()['problems']}")
 
     def wait_for_version_field(self, name: str, expected: object) -> None:
         wait_until(

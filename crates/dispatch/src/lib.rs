@@ -203,8 +203,9 @@ impl Dispatcher {
             AgentMessage::Report(mut report) => {
                 if let Some(link) = self.find_link(connection) {
                     let channel = &self.router.agent_table.get_link(link).channel;
+                    let version = context.network.get_wire_version(connection);
                     report.acknowledged_bytes =
-                        channel.convert_acknowledged_bytes(report.acknowledged_bytes);
+                        channel.convert_acknowledged_bytes(version, report.acknowledged_bytes);
                     self.handle_report(context.now.monotonic, shard, link, report);
                 }
             }

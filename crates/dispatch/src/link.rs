@@ -1,6 +1,9 @@
 //! The leader's connection to one agent: its outbox and its flow control.
 
-use std::{collections::VecDeque, time::Duration};
+use std::{
+    collections::{BTreeMap, VecDeque},
+    time::Duration,
+};
 
 use tailfold_protocol::{
     AppId, ConnectionId, MonotonicTime, NodeId, Term, Timestamp, WorkloadIndex,
@@ -38,10 +41,10 @@ pub(crate) struct Channel {
     outbox: FeedBatch,
     urgency: Urgency,
     piggyback_deadline: Option<MonotonicTime>,
-    /// Counts each batch in the wire version at its sending, which is 1 during the handshake.
+    /// Counts each batch in the wire version, or by its smallest size during the handshake.
     sent_bytes: u64,
-    /// What an agent of the latest version counts beyond `sent_bytes`.
-    uncounted_bytes: u64,
+    /// For each wire version, what an agent counts beyond `sent_bytes`.
+    uncounted_bytes: BTreeMap<FormatVersion, u64>,
     acknowledged_bytes: u64,
     /// The value of `sent_bytes` and the time after each batch that needs an answer.
     unanswered: VecDeque<(u64, MonotonicTime)>,
@@ -187,8 +190,26 @@ impl Channel {
     }
 
     /// Converts an agent's count of acknowledged bytes to the unit of `sent_bytes`.
-    pub fn convert_acknowledged_bytes(&self, size_bytes: u64) -> u64 {
-        size_bytes.saturating_sub(self.uncounted_bytes)
+    pub fn convert_acknowledged_bytes(&self, version: FormatVersion, size_bytes: u64) -> u64 {
+        size_bytes.saturating_sub(self.uncounted_bytes.get(&version).copied().unwrap_or(0))
+    }
+
+    /// Adds the outbox to `sent_bytes`. The wire `version` is unknown during the handshake.
+    fn count_outbox(&mut self, version: Option<FormatVersion>) {
+        let measure_outbox = |version| measure_batch::<FeedBatch>(version, &self.outbox.0) as u64;
+        if let Some(version) = version {
+            self.sent_bytes += measure_outbox(version);
+            return;
+        }
+        let versions = FormatVersion::SUPPORTED.into_iter();
+        let sizes: Vec<_> = (versions.filter(|version| *version >= FormatVersion::OLDEST_LIVE))
+            .map(|version| (version, measure_outbox(version)))
+            .collect();
+        let min_bytes = sizes.iter().map(|(_, size_bytes)| *size_bytes).min().unwrap_or(0);
+        self.sent_bytes += min_bytes;
+        for (version, size_bytes) in sizes {
+            *self.uncounted_bytes.entry(version).or_default() += size_bytes - min_bytes;
+        }
     }
 
     /// Returns the longest answer time among the batches that `acknowledged_bytes` covers.
@@ -229,14 +250,8 @@ impl Channel {
 
     pub fn flush_outbox(&mut self, context: &mut Context<'_>, committed_time: Timestamp) {
         self.outbox.push(&FeedItem::CommittedThrough(committed_time));
-        let version =
-            self.connection.map(|connection| context.network.get_wire_version(connection));
-        let size_bytes = measure_batch::<FeedBatch>(
-            version.unwrap_or(FormatVersion::OLDEST_LIVE),
-            &self.outbox.0,
-        );
-        self.sent_bytes += size_bytes as u64;
-        self.uncounted_bytes += (self.outbox.get_size_bytes() - size_bytes) as u64;
+        let established = self.connection.filter(|id| context.network.is_established(*id));
+        self.count_outbox(established.map(|id| context.network.get_wire_version(id)));
         if std::mem::take(&mut self.urgency) == Urgency::NeedsAnswer {
             self.unanswered.push_back((self.sent_bytes, context.now.monotonic));
         }
@@ -277,5 +292,28 @@ impl Channel {
             context.network.send(connection, &message);
         }
         message
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use tailfold_protocol::InputOffset;
+
+    use super::*;
+
+    #[test]
+    fn an_agent_of_each_live_version_acknowledges_exactly_what_was_sent() {
+        for version in [FormatVersion::V2, FormatVersion::V3, FormatVersion::LATEST] {
+            let (mut channel, mut agent_bytes) = (Channel::default(), 0);
+            let (workload, next_input_offset) = (WorkloadIndex(1), InputOffset(1));
+            let item = FeedItem::StepCommitted { workload, next_input_offset, timer_count: 0 };
+            channel.outbox.push(&item);
+            for known_version in [None, None, Some(version), Some(version)] {
+                channel.count_outbox(known_version);
+                agent_bytes += measure_batch::<FeedBatch>(version, &channel.outbox.0) as u64;
+                let actual = channel.convert_acknowledged_bytes(version, agent_bytes);
+                assert_eq!(actual, channel.sent_bytes, "version={version}");
+            }
+        }
     }
 }
