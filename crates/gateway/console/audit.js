@@ -11,7 +11,7 @@ import { formatJson } from "./json.js";
 const WORKLOADS_PER_PAGE = 50;
 const { selection: selectionForm, find: findForm, jump: jumpForm, evidence: evidenceForm } = document.forms;
 const result = document.getElementById("audit-result");
-/** The view that `result` shows, and the offset of its state. */
+/** The view that `result` shows, and the offset and the time of its state. */
 let shown = {};
 /** Whether the view that is loading was opened from a match. */
 let scrollsToInputs = false;
@@ -27,7 +27,7 @@ export async function showAuditPage(signal, view) {
     [jumpForm, evidenceForm].forEach((form) => form.reset());
   }
   // A gateway that does not answer must not leave the previous state under the new time.
-  if (view.time !== shown.view?.time || String(view.offset) !== String(shown.view?.offset)) {
+  if (["time", "timezone", "offset"].some((name) => String(view[name]) !== String(shown.view?.[name]))) {
     ["state-card", "inputs"].forEach((id) => replaceContent(id, createNote("Replaying…")));
     [shown.offset, evidenceForm.inert] = [null, true];
   }
@@ -87,12 +87,13 @@ async function showWorkload(signal, view) {
   if (result.hidden || state.offset !== shown.offset) replaceContent("inputs", createNote("Replaying…"));
   if (result.hidden || view.find !== shown.view.find) replaceContent("matches", view.find && createNote("Searching…"));
   jumpForm.elements.offset.max = Math.max(state.offset, workload.input_tail) - 1;
-  [shown, result.hidden, evidenceForm.inert] = [{ view, offset: state.offset }, false, false];
+  [shown, result.hidden, evidenceForm.inert] = [{ view, offset: state.offset, time: state.time }, false, false];
   const showErrorIn = (id) => (error) => signal.aborted || replaceContent(id, createElement("p.notice.failure", { role: "alert" }, error.message));
   await Promise.all([
     showInputs(signal, view, state.offset, Math.max(state.offset, workload.next_input_offset)).catch(showErrorIn("inputs")),
     view.find && showMatches(signal, view, workload).catch(showErrorIn("matches")),
   ]);
+  signal.throwIfAborted();
   if (scrollsToInputs) document.getElementById("inputs").scrollIntoView();
   scrollsToInputs = false;
 }
@@ -141,7 +142,7 @@ handleSubmit(selectionForm, ({ app, key, time, timezone }, action) => {
 });
 handleSubmit(findForm, ({ find }) => openView({ ...shown.view, find, find_from: null }));
 handleSubmit(jumpForm, ({ offset }) => openView({ ...shown.view, offset: Number(offset) + 1, time: null, end: null }));
-handleSubmit(evidenceForm, ({ from, to }, kind) => downloadFile(kind, { ...shown.view, from, to: to || shown.offset }));
+handleSubmit(evidenceForm, ({ from, to }, kind) => downloadFile(kind, { ...shown.view, from, to: to || (shown.time ?? shown.offset) }));
 document.getElementById("matches").addEventListener("click", ({ target }) => (scrollsToInputs = target.matches("td a")));
 addEventListener("tokenchange", () => {
   result.hidden = true;

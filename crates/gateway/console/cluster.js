@@ -1,6 +1,6 @@
 // The cluster page. Rates and latencies are differences between consecutive status reports.
 
-import { fetchJson } from "./api.js";
+import { fetchResponse } from "./api.js";
 import { createElement, createLink, createNote, createProblem, createTable, replaceContent } from "./dom.js";
 import { formatCount, formatMilliseconds } from "./format.js";
 import { drawPlot, WINDOW_MS } from "./plot.js";
@@ -16,7 +16,7 @@ let samples = [];
 /** Returns null for a token with a scope, which gets the audit page instead. */
 export async function fetchStatus(signal) {
   try {
-    return await fetchJson(signal, "/v1/status");
+    return await (await fetchResponse(signal, "/v1/status")).json();
   } catch (error) {
     if (error.code !== "permission_denied") throw error;
     document.getElementById("cluster-link").hidden = true;
@@ -100,6 +100,8 @@ function showReport(report) {
       ["Owner", (workload) => workload.owner ?? "none"],
       ["Cause", (workload) => workload.problems[0]?.cause ?? "in progress"],
     ], workloads),
+    workloads.length > 0 && createNote("A selection: the workloads with the oldest waiting inputs, and some paused ones. ",
+      `In all, ${formatCount(waitingCount)} inputs are waiting.`),
     note && createNote(note));
 
   const formatGibibytes = (bytes) => (bytes == null ? "–" : `${(bytes / 2 ** 30).toFixed(1)} GiB`);

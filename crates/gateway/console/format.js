@@ -24,8 +24,10 @@ export function getTimeFormat(timeZone) {
   return timeFormats.get(timeZone);
 }
 
-/** Formats as `2027-01-07 10:31:00.123456 +01:00`, which the API accepts. A `Date` has no microseconds, so they are copied. */
+/** Formats as `2027-01-07 10:31:00.123456 +01:00`, which the API accepts. A `Date` has no microseconds, so they are copied.
+ * Returns a time outside the years 0 to 9999, such as a timer's deadline of `i64::MAX`, unchanged. */
 export function formatTime(timestamp, timezone = LOCAL_TIMEZONE) {
+  if (timestamp.search(API_TIMESTAMP) !== 0) return timestamp;
   const [time, offset] = getTimeFormat(timezone).format(new Date(timestamp)).split(" GMT");
   return `${time}${timestamp.slice(19, 26)} ${offset.replace("−", "-") || "+00:00"}`;
 }

@@ -24,7 +24,7 @@ export function listFacts(input, timezone) {
     ...input.migrations.map(({ deployment, failure }) =>
       ["Upgrade", "", failure == null ? `Migrated to deployment ${deployment}` : `Migration to deployment ${deployment} failed: ${failure}`]),
     timer && ["Cause", input.is_cancelled ? "cancelled" : "",
-      `Timer ${formatJson(timer.timer_id)}, set${timer.set_by == null ? "" : ` by input ${timer.set_by}`} for ${formatTime(timer.deadline, timezone)}`],
+      `Timer ${formatJson(timer.timer_id)}, which ${timer.set_by == null ? "was" : `input ${timer.set_by}`} set for ${formatTime(timer.deadline, timezone)}`],
     redrive_timers && ["Cause", "", `Redrive of the timers that faulted at input ${redrive_timers.faulted_at}`],
     dismiss_timers && ["Cause", "", `Dismissal of the timers that faulted before input ${dismiss_timers.end}`],
     input.restored_time && ["Cause", "restore", `Precedes the timers that became due after the restored time, ${formatTime(input.restored_time, timezone)}`],
@@ -92,5 +92,6 @@ export async function showMatches(signal, view, workload) {
   }
   const next = matches[MAX_MATCH_COUNT];
   showResults(next ? createLink("audit", { ...view, find_from: next.offset }, "Later matches")
-    : matches.length === 0 && `No input, output or cause inside the audit horizon contains "${find}".`);
+    : [matches.length === 0 && `No input, output or cause inside the audit horizon contains "${find}". `,
+      "Changes, effects, the details of faults and timers without outputs come from a replay, and are not searched."]);
 }

@@ -4,6 +4,7 @@ import { collectLines, createPath, fetchJson, readWithinHorizon, streamLines } f
 import { createCard, createElement, createLink, createNote, createProblem, createTable, replaceContent } from "./dom.js";
 import { formatCount, formatMilliseconds, formatPayload, formatTime } from "./format.js";
 import { createRecord } from "./inputs.js";
+import { formatJson } from "./json.js";
 import { pollPage } from "./polling.js";
 
 const MAX_REJECTION_COUNT = 20;
@@ -66,15 +67,16 @@ async function fetchRejections(signal, view, outputTail) {
   for (let offset = Math.max(0, outputTail - SCANNED_OUTPUT_COUNT); offset < outputTail; ) {
     const outputs = await readWithinHorizon(offset, (from) =>
       collectLines(streamLines(signal, `${createPath(app, key)}/outputs`, { from, limit: SCANNED_OUTPUT_COUNT })));
-    recent.push(...outputs.filter(({ rejected }) => rejected).map(({ input_offset, rejected }) => ({ input_offset, ...rejected })));
+    recent.push(...outputs.filter(({ rejected }) => rejected).map(({ input_offset, timer_id, rejected }) => ({ input_offset, timer_id, ...rejected })));
     offset = (outputs.at(-1)?.offset ?? outputTail) + 1;
   }
-  const rowsByOffset = new Map([...recent.slice(-MAX_REJECTION_COUNT), ...faults].map((row) => [row.input_offset, row]));
-  const rows = [...rowsByOffset.values()].sort((left, right) => right.input_offset - left.input_offset);
+  const isListed = (row) => faults.some((fault) => fault.input_offset === row.input_offset && fault.timer_id === row.timer_id);
+  const rows = [...recent.slice(-MAX_REJECTION_COUNT).filter((row) => !isListed(row)), ...faults].sort((left, right) => right.input_offset - left.input_offset);
   const scope = `the last ${formatCount(SCANNED_OUTPUT_COUNT)} outputs`;
   return () => (rows.length === 0 ? createNote(`No open fault, and no rejection in ${scope}.`) : [
     createTable([
-      ["Input", ({ input_offset }) => createLink("audit", { ...view, offset: input_offset + 1 }, `Input ${input_offset}`)],
+      ["Input", ({ input_offset, timer_id }) => [timer_id != null && `Timer ${formatJson(timer_id)} before `,
+        createLink("audit", { ...view, offset: input_offset + 1 }, `Input ${input_offset}`)]],
       ["Kind", ({ kind }) => (kind ? createElement("span.chip.failure", {}, `open ${kind}`) : "rejected")],
       ["Reason", ({ reason }) => reason],
     ], rows),
