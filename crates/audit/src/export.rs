@@ -99,10 +99,18 @@ impl Auditor {
 
         let mut reader = history.create_reader(history.range.clone(), true);
         while let Some(mut span) = reader.read_span().await? {
-            (replay, span) = history
-                .auditor
-                .run_job(move || replay.replay_span(&span).map(|()| (replay, span)))
-                .await?;
+            let replay_span = move || replay.replay_span(&span).map(|()| (replay, span));
+            (replay, span) = match history.auditor.run_job(replay_span).await {
+                // Trimmed outputs are omitted from a read, which then looks like a mismatch.
+                Err(AuditError::Mismatch { offset: requested, .. })
+                    if let first = source.count_inputs(None).await?
+                        && requested < first =>
+                {
+                    let last = history.committed.next_input_offset.max(first);
+                    return Err(AuditError::OffsetBeforeHorizon { requested, first, last });
+                }
+                result => result?,
+            };
             writer = write_frames(writer, vec![Frame::Span(span)]).await?;
         }
         replay.check_committed_position(&history.committed)?;

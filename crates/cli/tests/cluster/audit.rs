@@ -10,11 +10,12 @@ use tailfold_cluster::Signal;
 use tailfold_example_modules::{COUNTER, LEDGER};
 use tailfold_ledger::Payment;
 use tailfold_protocol::{
-    AppId, Digest, InputOffset, Timestamp,
+    AppId, Digest, Error, InputOffset, OutputOffset, Timestamp,
     deployment::GuestLimits,
+    metadata::Change,
     records::{AppendRecord, InputRecord},
     release::ReleaseOptions,
-    shard::WorkloadInfo,
+    shard::{WorkloadInfo, WorkloadQuery},
 };
 use tailfold_runtime::{Program, Runtime, RuntimeConfig, Workload};
 
@@ -404,5 +405,65 @@ async fn trimming_keeps_the_inputs_of_a_paused_workload() -> Result<()> {
     client.resume_workloads(APP, Some(KEY), None).await?;
     merchant.wait_for_processing().await?;
     assert_eq!(merchant.check_state(StatePoint::Latest).await?, 170);
+    Ok(())
+}
+
+/// Blocks its first write until the sender of `resumption` is dropped.
+struct BlockedWriter {
+    start: Option<tokio::sync::oneshot::Sender<()>>,
+    resumption: std::sync::mpsc::Receiver<()>,
+}
+
+impl std::io::Write for BlockedWriter {
+    fn write(&mut self, bytes: &[u8]) -> std::io::Result<usize> {
+        self.start.take();
+        self.resumption.recv().unwrap_err();
+        Ok(bytes.len())
+    }
+
+    fn flush(&mut self) -> std::io::Result<()> {
+        Ok(())
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn an_export_that_a_trim_overtakes_reports_the_horizon() -> Result<()> {
+    let _permit = acquire_cluster_permit().await;
+    let tuning = "--tuning store.seal_size_bytes=4096 --tuning store.final_segment_size_bytes=8192";
+    let mut merchant = Merchant::start(tuning).await?;
+    // The input precedes the first snapshot, so a trim keeps it without its output.
+    merchant.append_payments(1).await?;
+    merchant.wait_for_processing().await?;
+    let (client, app) = (&merchant.client, merchant.app);
+    let mut keys = (0..).map(|index| format!("neighbor-{index}"));
+    let is_neighbor = |key: &String| client.locate_shard(app, key) == client.locate_shard(app, KEY);
+    let neighbor = keys.find(is_neighbor).unwrap();
+    let ((start, started), (resume, resumption)) =
+        (tokio::sync::oneshot::channel(), std::sync::mpsc::channel());
+    let writer = BlockedWriter { start: Some(start), resumption };
+    let trim_output = async {
+        started.await.unwrap_err();
+        let mut retention = client.get_cluster_map().retention;
+        retention.audit_horizon = Duration::from_secs(1);
+        client
+            .apply_change(Change::SetRetention { retention, confirm_deletion: true }, None)
+            .await?;
+        wait_until("the output is trimmed", async || {
+            let record =
+                AppendRecord { app, key: &neighbor, idempotency_key: b"", data: &[0; 4096] };
+            client.append(&record).await.unwrap();
+            let query =
+                WorkloadQuery::Outputs { from: OutputOffset(0), limit: 1, wait: Duration::ZERO };
+            matches!(client.read_workload(app, KEY, query).await, Err(Error::Trimmed { .. }))
+        })
+        .await?;
+        drop(resume);
+        anyhow::Ok(())
+    };
+    let export = merchant.auditor.export_period(client, APP, KEY, Period::HORIZON, writer);
+    let (export, trim) = tokio::join!(export, trim_output);
+    trim?;
+    let error = export.unwrap_err().to_string();
+    assert!(error.contains("before the audit horizon"), "{error}");
     Ok(())
 }
