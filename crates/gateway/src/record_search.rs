@@ -1,5 +1,6 @@
 //! Matches records by their content.
 
+use bytes::Bytes;
 use memchr::memmem::Finder;
 use tailfold_protocol::key_search::KeySearch;
 
@@ -46,10 +47,20 @@ impl RecordSearch {
     }
 }
 
-/// Returns `data` as JSON with only the escapes that JSON requires, if it is JSON and has escapes.
-fn unescape_json(data: &[u8]) -> Option<String> {
+/// Returns `data` with the escapes of its JSON strings decoded, if it has escapes and only valid
+/// strings. A lone surrogate becomes replacement characters.
+fn unescape_json(mut data: &[u8]) -> Option<String> {
     memchr::memchr(b'\\', data)?;
-    Some(serde_json::from_slice::<serde_json::Value>(data).ok()?.to_string())
+    let mut text = Vec::with_capacity(data.len());
+    while let Some(start) = memchr::memchr(b'"', data) {
+        text.extend(&data[..=start]);
+        let mut strings = serde_json::Deserializer::from_slice(&data[start..]).into_iter::<Bytes>();
+        text.extend(strings.next()?.ok()?);
+        text.push(b'"');
+        data = &data[start + strings.byte_offset()..];
+    }
+    text.extend(data);
+    Some(String::from_utf8_lossy(&text).into_owned())
 }
 
 #[cfg(test)]
@@ -64,5 +75,21 @@ mod tests {
         }
         assert!(search.matches_record(b"\xffm\xc3\xbcller/7"));
         assert!(!search.matches_record(br#"{"name":"M\u00f6ller/7"}"#));
+    }
+
+    #[test]
+    fn matches_quotes_and_backslashes_also_beside_a_lone_surrogate() {
+        let record =
+            br#"{"note":"\ud83d","name":"Hotel \"Adler\"","user":"CORP\\alice","x":"\u00fc"}"#;
+        for (text, expected) in [
+            (r#"hotel "adler""#, true),
+            (r"CORP\alice", true),
+            (r"CORP\\alice", true),
+            (r#""x":"ü"}"#, true),
+            (r"CORP\bob", false),
+        ] {
+            let actual = RecordSearch::parse(text).unwrap().matches_record(record);
+            assert_eq!(actual, expected, "text={text}");
+        }
     }
 }

@@ -1,13 +1,21 @@
 //! The search in one workload's inputs.
 
-use std::{collections::BTreeSet, time::Duration};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    time::Duration,
+};
 
 use axum::response::Response;
 use serde::Deserialize;
 use tailfold_audit::CauseReport;
 use tailfold_client::Client;
 use tailfold_protocol::{
-    AppId, Error, InputOffset, OutputOffset, access::Action, records::OutputBody, shard::LogKind,
+    AppId, Error, InputOffset, OutputOffset,
+    access::Action,
+    effect::TimerId,
+    origin::InputOrigin,
+    records::OutputBody,
+    shard::{LogKind, ShardResponse, WorkloadQuery},
 };
 
 use super::streams::{spawn_chunk_producer, stream_lines};
@@ -40,6 +48,25 @@ pub(super) struct InputSearchParameters {
     encoding: Encoding,
 }
 
+fn create_response_error() -> Error {
+    Error::Unavailable("a log node sent a response of the wrong type".into())
+}
+
+/// Reads from the offset `from`, or from the first record that a trim has left. A search checks the
+/// audit horizon only at its start, because the horizon passes a busy workload's next record at once.
+async fn read_retained(
+    (client, app, key): (&Client, AppId, &str),
+    mut from: u64,
+    build_query: impl Fn(u64) -> WorkloadQuery,
+) -> Result<ShardResponse, Error> {
+    loop {
+        match client.read_workload(app, key, build_query(from)).await {
+            Err(Error::Trimmed { first, .. }) if first > from => from = first,
+            result => return result,
+        }
+    }
+}
+
 /// Reads a workload's outputs ahead of its inputs.
 struct OutputSearch {
     /// The outputs of all earlier inputs have been read.
@@ -61,7 +88,17 @@ impl OutputSearch {
         while self.input_offset <= offset {
             let outputs = match self.next_offset {
                 None => client.read_outputs_of_inputs(app, key, offset, u32::MAX).await?,
-                Some(from) => client.read_outputs(app, key, from, u32::MAX, Duration::ZERO).await?,
+                Some(from) => {
+                    let build_query = |from| WorkloadQuery::Outputs {
+                        from: OutputOffset(from),
+                        limit: u32::MAX,
+                        wait: Duration::ZERO,
+                    };
+                    match read_retained((client, app, key), from.0, build_query).await? {
+                        ShardResponse::Outputs(outputs) => outputs,
+                        _ => return Err(create_response_error()),
+                    }
+                }
             };
             self.input_offset = InputOffset(u64::MAX);
             for output in outputs.iter() {
@@ -72,7 +109,11 @@ impl OutputSearch {
                     OutputBody::Data(data) => data,
                     OutputBody::Rejected { reason } => reason.as_bytes(),
                 };
-                self.matches.extend(search.matches_record(data).then_some(output.input_offset));
+                let is_match = search.matches_record(data)
+                    || (output.timer_id).is_some_and(|TimerId(id)| {
+                        search.matches_record(format!("timer {id}").as_bytes())
+                    });
+                self.matches.extend(is_match.then_some(output.input_offset));
             }
         }
         Ok(self.matches.remove(&offset))
@@ -108,8 +149,21 @@ pub(super) async fn search_inputs(
             matches: BTreeSet::new(),
         };
         while offset < end && remaining_count > 0 {
-            let limit = (end - offset).try_into().unwrap_or(u32::MAX);
-            let inputs = client.read_inputs(app, &key, InputOffset(offset), limit).await?;
+            let build_query = |from| WorkloadQuery::Inputs {
+                from: InputOffset(from),
+                limit: end.saturating_sub(from).try_into().unwrap_or(u32::MAX),
+            };
+            let ShardResponse::Inputs(inputs) =
+                read_retained((&client, app, &key), offset, build_query).await?
+            else {
+                return Err(create_response_error().into());
+            };
+            let origins = match inputs.iter().last().filter(|_| parameters.related) {
+                Some(last) => {
+                    client.read_origins(app, &key, InputOffset(offset)..last?.offset + 1).await?
+                }
+                None => BTreeMap::new(),
+            };
             // A rewind can have removed the tail.
             offset = end;
             for input in inputs.iter() {
@@ -119,6 +173,12 @@ pub(super) async fn search_inputs(
                 if parameters.related && remaining_count > 0 {
                     is_match |= CauseReport::from_input(&input)
                         .is_some_and(|cause| search.matches_record(cause.to_string().as_bytes()));
+                    if let Some(InputOrigin::Redrive { original_offset }) =
+                        origins.get(&input.offset)
+                    {
+                        let cause = format!("a redrive of input {original_offset}");
+                        is_match |= search.matches_record(cause.as_bytes());
+                    }
                     is_match |= outputs
                         .matches_input((&client, app, &key), input.offset, &mut search)
                         .await?;

@@ -1,5 +1,7 @@
 //! Past states, upgrades and retention over HTTP.
 
+use std::sync::atomic::{AtomicBool, Ordering};
+
 use serde_json::json;
 
 use super::fixture::{ECHO_MODULE, Fixture, WORKLOAD};
@@ -279,4 +281,38 @@ async fn latest_state_reflects_each_acknowledged_append_or_reports_the_lag() {
     response.assert_error(503, "unavailable", "the workload is behind");
     command.assert_command_failure("needs 101 processed inputs, and only 100");
     assert_eq!(fixture.get(&format!("{path}?offset=100")).await.parse_json()["offset"], 100);
+}
+
+#[tokio::test]
+async fn skips_the_inputs_that_pass_the_horizon_during_a_search() {
+    let fixture = Fixture::start().await;
+    let body = json!({"audit_horizon": "2s", "confirm_deletion": true});
+    fixture.send("PUT /v1/retention", body.to_string()).await.parse_json();
+    let is_done = AtomicBool::new(false);
+    let append_inputs = async || {
+        while !is_done.load(Ordering::Relaxed) {
+            fixture.append("payment").await;
+        }
+    };
+    let search_inputs = async {
+        let is_expired = async || fixture.get(&format!("{WORKLOAD}/inputs")).await.status == 410;
+        wait_until("the first input expires", is_expired).await.unwrap();
+        for _ in 0..100 {
+            let reply = fixture.get(&format!("{WORKLOAD}/search?text=absent&related=true")).await;
+            assert_eq!(reply.get_text(), "");
+        }
+        is_done.store(true, Ordering::Relaxed);
+    };
+    tokio::join!(futures_util::future::join_all((0..8).map(|_| append_inputs())), search_inputs);
+}
+
+#[tokio::test]
+async fn finds_a_redriven_input_by_its_cause() {
+    let fixture = Fixture::start().await;
+    fixture.append("!").await;
+    fixture.wait_until_processed().await;
+    fixture.send("POST /v1/apps/echo/redrive", "").await.parse_json();
+    let reply =
+        fixture.get(&format!("{WORKLOAD}/search?text=Redrive+of+input+0&related=true")).await;
+    assert!(reply.parse_lines().iter().map(|line| &line["offset"]).eq([&json!(1)]), "{reply:?}");
 }
