@@ -1,7 +1,7 @@
 //! Lists the inputs that faulted, and redrives or dismisses them.
 
 use std::{
-    collections::{BTreeMap, VecDeque},
+    collections::{BTreeMap, BTreeSet, VecDeque},
     ops::Range,
     time::Duration,
 };
@@ -16,12 +16,12 @@ use tailfold_protocol::{
     AppId, Error, InputOffset, OutputOffset,
     codec::encode_value,
     effect::{EncodedCause, InputCause, TimerId},
-    fault::{FaultKind, FaultRange, format_message_prefix},
+    fault::{FaultKind, FaultRange, TIMER_REJECTION_PREFIX, format_message_prefix},
     metadata::Change,
     origin::{InputOrigin, MAX_ORIGINS_PER_READ, Redrive},
     pause::Incident,
-    records::{InputBatch, InputRecord, OutputBody, OutputRecord},
-    shard::{LogKind, ShardRequest, ShardResponse, WorkloadInfo, WorkloadQuery},
+    records::{InputBatch, InputRecord, OutputBatch, OutputBody, OutputRecord},
+    shard::{LogKind, OutputStart, ShardRequest, ShardResponse, WorkloadInfo, WorkloadQuery},
     version::FormatVersion,
 };
 
@@ -43,18 +43,18 @@ pub struct Fault {
     pub timer_id: Option<TimerId>,
     pub kind: FaultKind,
     pub reason: String,
-    /// False once the fault is redriven or dismissed.
+    /// False once the fault is redriven or dismissed, and for a timer's error under format version 2.
     pub is_open: bool,
 }
 
-/// Selects faults inside the audit horizon.
+/// Selects open faults, and closed ones inside the audit horizon.
 #[derive(Clone, Debug, Default)]
 pub struct FaultSelection {
     /// `None` selects every workload.
     pub key: Option<String>,
     /// Reads whole output logs instead of the ranges with open faults. That also finds closed
     /// faults, those that were committed in format version 1, which kept no ranges, and the
-    /// messages and copies that were rejected under a deployment from before format version 3.
+    /// messages, timers and copies that were rejected under a deployment from before format version 3.
     pub scans_history: bool,
 }
 
@@ -69,37 +69,69 @@ struct FaultScanner {
     /// The next output, if the last read ended among the timers before the first of those inputs.
     next_output: Option<OutputOffset>,
     scans_history: bool,
+    /// Whether format version 4 is active, which keeps open faults past the audit horizon.
+    is_v4: bool,
+    /// The number of faults in `info.open_faults` that have not been read.
+    unread_count: u64,
 }
 
 impl FaultScanner {
     async fn open(client: Client, info: WorkloadInfo, scans_history: bool) -> Result<Self, Error> {
-        let mut ranges: VecDeque<_> = match scans_history {
-            true => std::iter::once(InputOffset(0)..info.position.next_input_offset).collect(),
-            false => info.open_faults.iter().map(|range| range.start..range.end).collect(),
-        };
-        let from = ranges.front().map_or(0, |range| range.start.0);
+        let is_v4 = client.get_cluster_map().active_version >= FormatVersion::V4;
+        let mut ranges: VecDeque<_> =
+            info.open_faults.iter().map(|range| range.start..range.end).collect();
+        let from = ranges.front().filter(|_| !scans_history).map_or(0, |range| range.start.0);
         let first = InputOffset(
             client.find_first_unexpired(info.app, &info.key, LogKind::Inputs, from).await?,
         );
-        ranges.iter_mut().for_each(|range| range.start = range.start.max(first));
-        Ok(Self { client, info, ranges, first_offset: first, next_output: None, scans_history })
+        if scans_history {
+            let processed = info.position.next_input_offset;
+            let end = ranges.back().map_or(processed, |last| last.end.max(processed));
+            ranges.iter_mut().for_each(|range| range.end = range.end.min(first));
+            ranges.push_back(first..end);
+        }
+        if !is_v4 {
+            ranges.iter_mut().for_each(|range| range.start = range.start.max(first));
+        }
+        let unread_count = info.open_faults.iter().map(|range| range.fault_count).sum();
+        let (first_offset, next_output) = (first, None);
+        Ok(Self {
+            client,
+            info,
+            ranges,
+            first_offset,
+            next_output,
+            scans_history,
+            is_v4,
+            unread_count,
+        })
     }
 
-    /// Returns one entry for all open faults that can no longer be read.
-    fn find_expired_faults(&self) -> Option<Fault> {
-        let (input_offset, first_offset) =
-            (self.info.open_faults.first()?.start, self.first_offset);
-        (input_offset < first_offset).then(|| Fault {
+    /// At the end of the scan, returns the number of open faults that could not be read, once.
+    fn take_expired_count(&mut self) -> u64 {
+        let first = self.info.open_faults.first();
+        let has_expired = first.is_some_and(|range| range.start < self.first_offset);
+        if has_expired { std::mem::take(&mut self.unread_count) } else { 0 }
+    }
+
+    /// Like [`Self::read_faults`], and ends with one entry for all open faults that could not be read.
+    async fn read_listed_faults(&mut self) -> Result<Vec<Fault>, Error> {
+        let faults = self.read_faults().await?;
+        if !faults.is_empty() || self.take_expired_count() == 0 {
+            return Ok(faults);
+        }
+        Ok(vec![Fault {
             key: self.info.key.clone(),
-            input_offset,
+            input_offset: self.info.open_faults[0].start,
             timer_id: None,
             kind: FaultKind::Expired,
             reason: format!(
-                "the faults before input {first_offset} are past the audit horizon; a redrive \
-                 closes them without appending their inputs"
+                "faults before input {} passed the audit horizon before format version 4; a \
+                 redrive closes them without appending their inputs",
+                self.first_offset
             ),
             is_open: true,
-        })
+        }])
     }
 
     /// Returns the faults among `rejections`, which ascend.
@@ -112,13 +144,18 @@ impl FaultScanner {
             rejections.iter().filter(|(.., reason)| FaultKind::from_reason(reason).is_none());
         let offsets: Vec<_> = deliberate.map(|(offset, ..)| *offset).collect();
         let mut prefixes = self.describe_caused_inputs(&offsets).await?;
+        let open_messages = self.select_open_messages(&offsets, &prefixes).await?;
         let find_fault = |&(input_offset, timer_id, reason): &(InputOffset, _, &str)| {
             let (kind, prefix) = match FaultKind::from_reason(reason) {
                 Some(kind) => (kind, String::new()),
                 None => prefixes.remove(&input_offset)?,
             };
-            let is_open = input_offset >= *closed_fault_offset
-                || untracked_fault_range.contains(&input_offset);
+            // Under the rules of format version 2, a handler's error has removed its timer.
+            let is_final = kind == FaultKind::Timer && !prefix.is_empty();
+            let is_open = !is_final
+                && (input_offset >= *closed_fault_offset
+                    || untracked_fault_range.contains(&input_offset)
+                    || (!prefix.is_empty() && open_messages.contains(&input_offset)));
             Some(Fault {
                 key: key.clone(),
                 input_offset,
@@ -131,9 +168,33 @@ impl FaultScanner {
         Ok(rejections.iter().filter_map(find_fault).collect())
     }
 
+    /// Returns the messages at `offsets` that are open although `closed_fault_offset` has passed them.
+    /// The shard has not counted their rejections, so only a scan of the history or a copy closes them.
+    async fn select_open_messages(
+        &self,
+        offsets: &[InputOffset],
+        prefixes: &BTreeMap<InputOffset, (FaultKind, String)>,
+    ) -> Result<BTreeSet<InputOffset>, Error> {
+        let WorkloadInfo { app, key, input_tail, .. } = &self.info;
+        let passed = self.info.untracked_fault_range.start..self.info.closed_fault_offset;
+        let is_candidate = |offset: &InputOffset| {
+            self.is_v4
+                && passed.contains(offset)
+                && matches!(prefixes.get(offset), Some((FaultKind::Message, _)))
+        };
+        let mut messages: BTreeSet<_> = offsets.iter().copied().filter(is_candidate).collect();
+        if let Some(&first) = messages.first() {
+            for (_, origin) in self.client.read_origins(*app, key, first..*input_tail).await? {
+                let InputOrigin::Redrive { original_offset } = origin;
+                messages.remove(&original_offset);
+            }
+        }
+        Ok(messages)
+    }
+
     /// Returns a kind and a prefix for the reason of each input at `offsets` whose rejection no
     /// producer receives, although its reason is the guest's own: a copy or, under a deployment
-    /// from before format version 3, a message. Only a scan of the history finds the latter.
+    /// from before format version 3, a message or a timer. Only a scan of the history finds those.
     async fn describe_caused_inputs(
         &self,
         mut offsets: &[InputOffset],
@@ -149,8 +210,12 @@ impl FaultScanner {
             for input in self.read_near_inputs(offsets, |offset| *offset).await?.iter() {
                 let InputRecord { offset, cause, .. } = input?;
                 offsets = &offsets[offsets.partition_point(|other| *other <= offset)..];
-                if let Some(prefix) = cause.decode()?.and_then(format_message_prefix) {
+                let cause = cause.decode()?;
+                if let Some(prefix) = cause.and_then(format_message_prefix) {
                     prefixes.insert(offset, (FaultKind::Message, prefix));
+                } else if let Some(InputCause::Timer { timer_id: TimerId(id), .. }) = cause {
+                    let prefix = format!("timer {id} was removed after {TIMER_REJECTION_PREFIX}");
+                    prefixes.insert(offset, (FaultKind::Timer, prefix));
                 }
             }
         }
@@ -167,16 +232,42 @@ impl FaultScanner {
         let near_count =
             items.partition_point(|item| get_offset(item) < from + MAX_INPUTS_PER_READ);
         let limit = (get_offset(&items[near_count - 1]).0 - from.0 + 1) as u32;
-        let inputs = self.client.read_inputs(*app, key, from, limit).await?;
-        match inputs.is_empty() {
-            true => Err(Error::NotFound(format!("input {from} of workload {key:?}"))),
-            false => Ok(inputs),
+        let inputs = if self.is_v4 {
+            let query = WorkloadQuery::FaultInputs { from, limit };
+            expect_variant!(
+                self.client.read_workload(*app, key, query).await?,
+                ShardResponse::Inputs
+            )?
+        } else {
+            self.client.read_inputs(*app, key, from, limit).await?
+        };
+        let first = inputs.iter().next().transpose()?.map(|input| input.offset);
+        match first == Some(from) {
+            true => Ok(inputs),
+            false => Err(Error::NotFound(format!("input {from} of workload {key:?}"))),
+        }
+    }
+
+    async fn read_outputs(&self, from: OutputStart, limit: u32) -> Result<OutputBatch, Error> {
+        let (client, WorkloadInfo { app, key, .. }) = (&self.client, &self.info);
+        match from {
+            _ if self.is_v4 => {
+                let query = WorkloadQuery::FaultOutputs { from, limit };
+                expect_variant!(
+                    client.read_workload(*app, key, query).await?,
+                    ShardResponse::Outputs
+                )
+            }
+            OutputStart::Input(from) => client.read_outputs_of_inputs(*app, key, from, limit).await,
+            OutputStart::Output(from) => {
+                client.read_outputs(*app, key, from, limit, Duration::ZERO).await
+            }
         }
     }
 
     /// Returns all faults at the next few offsets, or none at the end.
     async fn read_faults(&mut self) -> Result<Vec<Fault>, Error> {
-        let (WorkloadInfo { app, key, .. }, mut faults) = (&self.info, Vec::new());
+        let mut faults = Vec::new();
         while (faults.is_empty() || self.next_output.is_some())
             && let Some(range) = self.ranges.pop_front()
         {
@@ -186,10 +277,8 @@ impl FaultScanner {
             let limit = u32::try_from(range.end.0 - range.start.0).unwrap_or(u32::MAX);
             let is_continued = self.next_output.is_some();
             let outputs = match self.next_output.take() {
-                Some(from) => {
-                    self.client.read_outputs(*app, key, from, u32::MAX, Duration::ZERO).await?
-                }
-                None => self.client.read_outputs_of_inputs(*app, key, range.start, limit).await?,
+                Some(from) => self.read_outputs(OutputStart::Output(from), u32::MAX).await?,
+                None => self.read_outputs(OutputStart::Input(range.start), limit).await?,
             };
             let (mut next_offset, mut rejections) = (range.end, Vec::new());
             for output in outputs.iter() {
@@ -211,36 +300,52 @@ impl FaultScanner {
             faults.extend(self.select_faults(&rejections).await?);
             self.ranges.push_front(next_offset..range.end);
         }
+        let count = faults.iter().filter(|fault| self.is_counted(fault)).count();
+        self.unread_count = self.unread_count.saturating_sub(count as u64);
         Ok(faults)
+    }
+
+    fn is_counted(&self, fault: &Fault) -> bool {
+        fault.is_open && FaultRange::contains_offset(&self.info.open_faults, fault.input_offset)
     }
 
     /// Closes the workload's open faults in order.
     async fn close_faults(mut self, is_dismissal: bool) -> Result<RedriveSummary, Error> {
         let (mut closed_count, mut waiting_count) = (0, 0);
-        let mut expired_count: u64 =
-            self.info.open_faults.iter().map(|range| range.fault_count).sum();
         while let faults = self.read_faults().await?
             && !faults.is_empty()
         {
             let mut open: Vec<_> = faults.into_iter().filter(|fault| fault.is_open).collect();
-            let tracked = open.iter().filter(|fault| {
-                FaultRange::contains_offset(&self.info.open_faults, fault.input_offset)
-            });
-            expired_count = expired_count.saturating_sub(tracked.count() as u64);
             let processed = self.info.position.next_input_offset;
             waiting_count += open.extract_if(.., |fault| fault.input_offset >= processed).count();
-            closed_count +=
-                if is_dismissal { open.len() } else { self.redrive_inputs(&open).await? };
+            closed_count += match is_dismissal {
+                true => self.dismiss_inputs(&open).await?,
+                false => self.redrive_inputs(&open).await?,
+            };
         }
         if closed_count > 0 || !self.info.open_faults.is_empty() {
-            self.send_redrive(InputBatch::default(), self.info.position.next_input_offset).await?;
+            self.send_redrive(self.build_redrive(self.info.position.next_input_offset)).await?;
         }
         Ok(RedriveSummary {
             workload_count: (closed_count > 0).into(),
             input_count: closed_count as u64,
-            expired_count,
+            expired_count: self.take_expired_count(),
             waiting_count: waiting_count as u64,
         })
+    }
+
+    async fn dismiss_inputs(&self, faults: &[Fault]) -> Result<usize, Error> {
+        let dismissed_counts: Vec<_> = faults
+            .chunk_by(|left, right| left.input_offset == right.input_offset)
+            .filter(|faults| self.is_v4 && self.is_counted(&faults[0]))
+            .map(|faults| (faults[0].input_offset, faults.len() as u64))
+            .collect();
+        for counts in dismissed_counts.chunks(REDRIVE_BATCH_BYTES / size_of::<(InputOffset, u64)>())
+        {
+            let redrive = self.build_redrive(counts[counts.len() - 1].0 + 1);
+            self.send_redrive(Redrive { dismissed_counts: counts.to_vec(), ..redrive }).await?;
+        }
+        Ok(faults.len())
     }
 
     async fn redrive_inputs(&self, mut faults: &[Fault]) -> Result<usize, Error> {
@@ -270,15 +375,21 @@ impl FaultScanner {
                 (faults, end) = (&faults[count..], input.offset + 1);
             }
             assert!(!batch.is_empty(), "the read starts with the faulted input {from}");
-            copy_count += self.send_redrive(batch, end).await?;
+            copy_count +=
+                self.send_redrive(Redrive { inputs: batch, ..self.build_redrive(end) }).await?;
         }
         Ok(copy_count)
     }
 
-    async fn send_redrive(&self, inputs: InputBatch, end: InputOffset) -> Result<usize, Error> {
-        let (app, key) = (self.info.app, self.info.key.clone());
-        let shard = self.client.locate_shard(app, &key);
-        let redrive = Redrive { app, key, inputs, end, scans_history: self.scans_history };
+    /// Returns the request that closes the faults below `end` and appends nothing.
+    fn build_redrive(&self, end: InputOffset) -> Redrive {
+        let (app, key, scans_history) = (self.info.app, self.info.key.clone(), self.scans_history);
+        let (inputs, dismissed_counts) = Default::default();
+        Redrive { app, key, inputs, end, scans_history, dismissed_counts }
+    }
+
+    async fn send_redrive(&self, redrive: Redrive) -> Result<usize, Error> {
+        let shard = self.client.locate_shard(redrive.app, &redrive.key);
         let response = self.client.request_shard(shard, ShardRequest::Redrive(redrive));
         Ok(expect_variant!(response.await?, ShardResponse::Origins)?.len())
     }
@@ -296,10 +407,9 @@ impl Client {
             let scanner = FaultScanner::open(client.clone(), info, scans_history);
             async move {
                 let mut scanner = scanner.await?;
-                let mut first = Vec::from_iter(scanner.find_expired_faults());
-                first.extend(scanner.read_faults().await?);
+                let first = scanner.read_listed_faults().await?;
                 let remaining = stream::try_unfold(scanner, |mut scanner| async move {
-                    let faults = scanner.read_faults().await?;
+                    let faults = scanner.read_listed_faults().await?;
                     Ok((!faults.is_empty()).then_some((faults, scanner)))
                 });
                 Ok::<_, Error>(stream::iter([Ok(first)]).chain(remaining))
@@ -374,6 +484,8 @@ impl Client {
         };
         let (context, completion) =
             (self.begin_change(actor.clone()), build_completion(RedriveSummary::default()));
+        // The selection precedes the check, so a delayed attempt closes no fault after the completion.
+        let workloads = stream::iter(self.select_workloads(app, selection).await?);
         if has_identity
             && let Some(result) = self.fetch_change_result(&context, &completion).await?
         {
@@ -385,7 +497,6 @@ impl Client {
                 .close_faults(is_dismissal)
                 .await
         };
-        let workloads = stream::iter(self.select_workloads(app, selection).await?);
         let mut counts = workloads.map(close_workload).buffer_unordered(CONCURRENT_WORKLOAD_COUNT);
         let mut summary = RedriveSummary::default();
         while let Some(part) = counts.try_next().await? {

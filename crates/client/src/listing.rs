@@ -8,7 +8,7 @@ use tailfold_protocol::{
 
 use crate::Client;
 
-/// Below the limit of a shard, so a shorter page is the last one.
+/// Below the limit of a shard, so a shorter page is the last one unless it has reached its size.
 const WORKLOADS_PER_PAGE: usize = 512;
 
 /// Selects workloads of one application. An empty string selects all.
@@ -79,10 +79,14 @@ impl Client {
                 start,
                 limit: WORKLOADS_PER_PAGE as u32,
                 search: search.into(),
+                max_bytes: Some(WorkloadInfo::PAGE_BYTES),
             };
             let response = self.request_shard(shard, request).await?;
             let page = expect_variant!(response, ShardResponse::Workloads)?;
-            let next_start = page.get(WORKLOADS_PER_PAGE - 1).map(|last| last.index + 1);
+            let size_bytes: usize = page.iter().map(WorkloadInfo::estimate_size_bytes).sum();
+            let is_full =
+                page.len() == WORKLOADS_PER_PAGE || size_bytes >= WorkloadInfo::PAGE_BYTES as usize;
+            let next_start = page.last().filter(|_| is_full).map(|last| last.index + 1);
             Ok(Some((stream::iter(page).map(Ok), next_start)))
         };
         stream::try_unfold(Some(start), read_page).try_flatten().boxed()

@@ -47,7 +47,7 @@ pub enum FaultKind {
     Redrive,
     /// A timer's handler returned an error, which no producer receives.
     Timer,
-    /// Only in listings: stands for the open faults whose records are past the audit horizon.
+    /// Only in listings: stands for the open faults whose records expired before format version 4.
     Expired,
 }
 

@@ -27,4 +27,8 @@ pub struct Redrive {
     pub end: InputOffset,
     /// Whether the request also covers the faults that format version 1 committed.
     pub scans_history: bool,
+    /// The number of counted faults at each offset that the request dismisses, in ascending order. The
+    /// shard needs them if `end` divides a range of faults.
+    #[serde(default, with = "crate::version::since_v4")]
+    pub dismissed_counts: Vec<(InputOffset, u64)>,
 }

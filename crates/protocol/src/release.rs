@@ -184,6 +184,12 @@ impl<'a> Releases<'a> {
         self.find_withdrawal(id).is_some()
     }
 
+    /// Returns at least the withdrawn deployments from `first` on. Unlike a call of
+    /// [`Self::is_withdrawn`] for each, it takes one pass.
+    pub fn collect_withdrawn(self, first: DeploymentId) -> BTreeSet<DeploymentId> {
+        self.list_after(first).iter().flat_map(|later| &later.withdraws).copied().collect()
+    }
+
     /// Returns those of `candidates`, which ascend to the target of `key`, that its state migrates
     /// through from the module of `running`.
     pub fn select_path(
@@ -193,10 +199,12 @@ impl<'a> Releases<'a> {
         candidates: impl Iterator<Item = DeploymentId>,
     ) -> Vec<DeploymentId> {
         let (stable, running) = (self.get_stable().id, self.get_deployment(running));
-        let mut path = Vec::new();
+        let (mut path, mut withdrawn) = (Vec::new(), None);
         for deployment in candidates.map(|id| self.get_deployment(id)) {
+            let withdrawn = withdrawn.get_or_insert_with(|| self.collect_withdrawn(deployment.id));
             let is_superseded = deployment.canary.is_some() && deployment.id < stable;
-            if deployment.includes_key(key) && !is_superseded && !self.is_withdrawn(deployment.id) {
+            if deployment.includes_key(key) && !is_superseded && !withdrawn.contains(&deployment.id)
+            {
                 // A round trip through other modules could only lose state.
                 if have_same_module(deployment, running) {
                     path.clear();

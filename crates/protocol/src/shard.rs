@@ -9,7 +9,7 @@ use crate::{
     AppId, ChunkOffset, DeploymentId, InputOffset, NodeId, OutputOffset, OutputSequence,
     ProducerId, RequestId, Timestamp, WorkloadIndex,
     cluster::Retention,
-    deployment::{Boundary, Deployment},
+    deployment::{Boundary, Deployment, MigrationVerdict},
     fault::FaultRange,
     history::{BranchId, Epoch, OutputPosition},
     kafka::{KafkaCommand, KafkaQuery, KafkaResponse},
@@ -42,7 +42,8 @@ pub enum ShardRequest {
     },
     /// Returns the instrumented module as `Bytes`.
     GetModule { app: AppId, deployment: DeploymentId },
-    /// Returns `Workloads` in index order from `start`: `limit` or 4,096 of them, and fewer at the end.
+    /// Returns `Workloads` in index order from `start`: `limit` or 4,096 of them, and fewer at the end
+    /// or at `max_bytes`.
     ListWorkloads {
         app: AppId,
         key_prefix: String,
@@ -51,6 +52,9 @@ pub enum ShardRequest {
         /// The text of a [`crate::key_search::KeySearch`].
         #[serde(default, with = "crate::version::since_v2")]
         search: String,
+        /// Ends the page once the sum of [`WorkloadInfo::estimate_size_bytes`] reaches this.
+        #[serde(default, with = "crate::version::since_v4")]
+        max_bytes: Option<u32>,
     },
     /// Returns `Status`.
     GetStatus,
@@ -157,6 +161,18 @@ pub enum WorkloadQuery {
     FirstUnexpired { log: LogKind, from: u64 },
     /// Returns `Origins`, from the first input in `from..end` that has one.
     Origins { from: InputOffset, end: InputOffset },
+    /// Like `Inputs`, but includes those that trims have kept for open faults, and skips trimmed ones.
+    FaultInputs { from: InputOffset, limit: u32 },
+    /// Returns `Outputs`, with the rejections that trims have kept. Skips trimmed ones.
+    FaultOutputs { from: OutputStart, limit: u32 },
+}
+
+/// The start of a read of a workload's outputs.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum OutputStart {
+    /// The first output whose input offset is at least this.
+    Input(InputOffset),
+    Output(OutputOffset),
 }
 
 /// One of a workload's two logs.
@@ -253,7 +269,8 @@ pub struct WorkloadInfo {
     /// Every fault below this offset is redriven or dismissed.
     #[serde(default, with = "crate::version::since_v2")]
     pub closed_fault_offset: InputOffset,
-    /// The exception to `closed_fault_offset`: faults that version 1 committed here are open.
+    /// The exception to `closed_fault_offset`: faults that version 1 committed here are open. From its
+    /// start, so are the messages without a copy that a deployment of version 2 rejected.
     #[serde(default, with = "crate::version::since_v2")]
     pub untracked_fault_range: std::ops::Range<InputOffset>,
     /// Whether a deployment after `position.deployment` governs new inputs.
@@ -262,6 +279,24 @@ pub struct WorkloadInfo {
     /// `None` if no input waits.
     #[serde(default, with = "crate::version::since_v3")]
     pub wait: Option<InputWait>,
+}
+
+impl WorkloadInfo {
+    /// The size at which a page of workloads ends.
+    pub const PAGE_BYTES: u32 = 4 << 20;
+
+    /// Returns about the encoded size of the parts that grow with the workload's history. Both ends
+    /// of a listing compute it, so it is part of the protocol.
+    pub fn estimate_size_bytes(&self) -> usize {
+        const ITEM_BYTES: usize = 32;
+        let failures = self.boundaries.iter().filter_map(|boundary| match &boundary.verdict {
+            Some(MigrationVerdict::Failed { reason }) => Some(reason),
+            _ => None,
+        });
+        let reasons = failures.chain(self.skips.iter().map(|skip| &skip.reason));
+        ITEM_BYTES * (self.boundaries.len() + self.skips.len())
+            + reasons.map(String::len).sum::<usize>()
+    }
 }
 
 /// A shard's replicated counters and its leader's measurements.

@@ -186,6 +186,8 @@ fn select_action(query: &WorkloadQuery) -> Action {
         | WorkloadQuery::OutputsOfInput { .. } => Action::ReadOutputs,
         WorkloadQuery::Inputs { .. }
         | WorkloadQuery::Origins { .. }
+        | WorkloadQuery::FaultInputs { .. }
+        | WorkloadQuery::FaultOutputs { .. }
         | WorkloadQuery::FirstUnexpired { log: LogKind::Inputs, .. }
         | WorkloadQuery::OffsetAtTime { .. }
         | WorkloadQuery::SnapshotAtOrBefore { .. }
@@ -299,6 +301,8 @@ fn check_redrive(
     }
     check_shard(context, *app, key)?;
     Error::check_size("the batch", inputs.get_size_bytes(), MAX_APPEND_BATCH_BYTES)?;
+    let dismissed_bytes = size_of_val(redrive.dismissed_counts.as_slice());
+    Error::check_size("dismissed_counts", dismissed_bytes, MAX_APPEND_BATCH_BYTES)?;
     inputs.iter().try_for_each(|input| {
         let input = input?;
         check_caused_input(input.cause, input.data)

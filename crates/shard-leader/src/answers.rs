@@ -13,7 +13,7 @@ use tailfold_protocol::{
     origin::MAX_ORIGINS_PER_READ,
     records::{InputBatch, KeyQueryBatch, OutputBatch},
     release::find_page_length,
-    shard::{LogKind, ShardRequest, ShardResponse, WorkloadQuery, WorkloadRef},
+    shard::{LogKind, ShardRequest, ShardResponse, WorkloadInfo, WorkloadQuery, WorkloadRef},
 };
 use tailfold_service::get_application_name;
 use tailfold_shard_state::{ShardState, fingerprint_workload};
@@ -81,7 +81,7 @@ pub fn select_answer(
             })?;
             return Ok(Answer::Query(Query::Blob { digest: found.module_hash }));
         }
-        ShardRequest::ListWorkloads { app, key_prefix, start, limit, search } => {
+        ShardRequest::ListWorkloads { app, key_prefix, start, limit, search, max_bytes } => {
             Error::check_size("the search text", search.len(), MAX_KEY_BYTES)?;
             let search = KeySearch::new(search);
             let (app, key_prefix, start, limit) = (*app, key_prefix.clone(), *start, *limit);
@@ -91,6 +91,7 @@ pub fn select_answer(
                 search,
                 start,
                 limit,
+                remaining_bytes: max_bytes.map_or(usize::MAX, |bytes| bytes as usize),
             }));
         }
         ShardRequest::ReportThrottles(_) => ShardResponse::Bytes(Default::default()),
@@ -104,12 +105,15 @@ pub fn select_answer(
                 *start,
                 MAX_INCIDENT_COUNT.min(*limit as usize),
             );
-            ShardResponse::Workloads(
-                indexes
-                    .into_iter()
-                    .filter_map(|index| describer.describe_workload(index))
-                    .collect(),
-            )
+            let mut size_bytes = 0;
+            let is_in_page = |info: &WorkloadInfo| {
+                let has_room = size_bytes < WorkloadInfo::PAGE_BYTES as usize;
+                size_bytes += info.estimate_size_bytes();
+                has_room
+            };
+            let workloads =
+                indexes.into_iter().filter_map(|index| describer.describe_workload(index));
+            ShardResponse::Workloads(workloads.take_while(is_in_page).collect())
         }
         ShardRequest::GetStatus | ShardRequest::BeginEpoch => {
             ShardResponse::Status(Box::new(describer.describe_shard()))
@@ -227,6 +231,14 @@ fn select_workload_answer(
         ),
         WorkloadQuery::OutputsOfInputs { from, limit } => (
             index.map(|workload| Query::OutputsOfInputs { workload, from, limit }),
+            Ok(ShardResponse::Outputs(OutputBatch::default())),
+        ),
+        WorkloadQuery::FaultInputs { from, limit } => (
+            index.map(|workload| Query::FaultInputs { workload, from, limit }),
+            Ok(ShardResponse::Inputs(InputBatch::default())),
+        ),
+        WorkloadQuery::FaultOutputs { from, limit } => (
+            index.map(|workload| Query::FaultOutputs { workload, from, limit }),
             Ok(ShardResponse::Outputs(OutputBatch::default())),
         ),
         WorkloadQuery::OutputsOfInput { offset, timestamp, .. } => {

@@ -65,13 +65,14 @@ pub struct Shard {
 impl Shard {
     /// `state` and `workloads` are from the checkpoint at which `store` was opened, if it has one.
     pub fn restore(
-        store: GroupStore,
+        mut store: GroupStore,
         state: Option<&[u8]>,
         workloads: WorkloadTable,
         dispatch_config: DispatchConfig,
         isolation: Arc<Isolation>,
         seed: u64,
     ) -> Result<Self, RestoreError> {
+        store.set_fault_decoder(WorkloadTable::decode_open_faults);
         let state = state.map(|bytes| ShardState::decode_checkpoint(bytes, workloads));
         let state = match state.transpose() {
             Ok(state) => state.unwrap_or_default(),

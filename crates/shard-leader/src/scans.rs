@@ -124,11 +124,12 @@ pub struct WorkloadSelection {
     pub search: KeySearch,
     pub start: WorkloadIndex,
     pub limit: u32,
+    pub remaining_bytes: usize,
 }
 
 struct Listing {
     read: PendingRead,
-    /// `start` advances with each slice.
+    /// `start` and `remaining_bytes` change with each slice.
     selection: WorkloadSelection,
     found: Vec<WorkloadInfo>,
 }
@@ -162,18 +163,26 @@ impl Listings {
         let mut slice = state.workloads.iter_from(selection.start).take(WORKLOADS_PER_SLICE);
         let mut key_bytes = 0;
         while found.len() < slice_limit
+            && selection.remaining_bytes > 0
             && key_bytes < KEY_BYTES_PER_SLICE
             && let Some((index, workload)) = slice.next()
         {
             selection.start = index + 1;
             if workload.app == selection.app && has_prefix(&workload.key, &selection.key_prefix) {
                 key_bytes += workload.key.len();
-                if selection.search.matches_key(&workload.key) {
-                    found.extend(describe_workload(index));
+                if selection.search.matches_key(&workload.key)
+                    && let Some(info) = describe_workload(index)
+                {
+                    selection.remaining_bytes =
+                        selection.remaining_bytes.saturating_sub(info.estimate_size_bytes());
+                    found.push(info);
                 }
             }
         }
-        if found.len() == limit || selection.start.0 as usize >= state.workloads.len() {
+        if found.len() == limit
+            || selection.remaining_bytes == 0
+            || selection.start.0 as usize >= state.workloads.len()
+        {
             return Some((listing.read.requester, listing.found));
         }
         self.queue_slice(listing);

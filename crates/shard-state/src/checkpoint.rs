@@ -8,11 +8,15 @@ use tailfold_protocol::{
         DecodeError, decode_stored, decode_value_in, encode_into_in, read_version_marker,
         write_version_marker,
     },
+    fault::FaultRange,
     version::FormatVersion,
 };
 use tailfold_storage::{FIRST_AUXILIARY_ROW, GroupStore};
 
-use crate::{checkpoint_v1::CheckpointV1, state::ShardState, workload_table::WorkloadTable};
+use crate::{
+    checkpoint_v1::CheckpointV1, state::ShardState, workload::Workload,
+    workload_table::WorkloadTable,
+};
 
 fn write_value(version: FormatVersion, value: &impl serde::Serialize, buffer: &mut Vec<u8>) {
     write_version_marker(version, buffer);
@@ -59,6 +63,11 @@ impl ShardState {
 }
 
 impl WorkloadTable {
+    /// The store's [`tailfold_storage::FaultDecoder`].
+    pub fn decode_open_faults(state: &[u8]) -> Result<Vec<FaultRange>, DecodeError> {
+        decode_stored(state).map(|workload: Workload| workload.get_faults().list_open().to_vec())
+    }
+
     /// Adds the next workload that a store passes to its visitor. An undecodable one does not fail
     /// the store, whose files are intact, but [`ShardState::decode_checkpoint`].
     pub fn load_workload(&mut self, index: WorkloadIndex, state: &[u8]) -> Result<(), DecodeError> {

@@ -97,9 +97,10 @@ pub struct TestShard {
 pub fn open_store(storage: &Storage, executor: &Arc<ManualExecutor>) -> (GroupStore, ShardState) {
     let mut workloads = WorkloadTable::default();
     let visit = &mut |index, state: &[u8]| workloads.load_workload(index, state);
-    let (store, checkpoint) =
+    let (mut store, checkpoint) =
         GroupStore::open(storage, Path::new("/shard"), GroupId(0), executor.clone(), 0, visit)
             .unwrap();
+    store.set_fault_decoder(WorkloadTable::decode_open_faults);
     let decode = |checkpoint: Checkpoint| {
         ShardState::decode_checkpoint(&checkpoint.service_state, workloads)
     };

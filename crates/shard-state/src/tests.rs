@@ -23,9 +23,11 @@ use crate::{
     workload::{SnapshotRefusal, Workload},
 };
 
+mod dormant_workloads;
 mod effects;
 
 mod logged_steps;
+mod open_faults;
 mod output_expiry;
 mod pauses;
 mod releases;

@@ -6,6 +6,7 @@ use tailfold_protocol::{
     ChunkOffset, Digest, InputOffset, OutputOffset, OutputSequence, Timestamp, WorkloadIndex,
     define_batch,
     records::{InputBatch, OutputBatch, OutputRecord},
+    shard::OutputStart,
     step::SnapshotRecord,
 };
 
@@ -42,6 +43,10 @@ pub enum Query {
     OutputsBySequence { from: OutputSequence, limit: u32 },
     /// Returns `UnexpiredOffset`: the first offset at or after `from` that `expiry` does not cover.
     FirstUnexpired { workload: WorkloadIndex, from: u64, expiry: Expiry },
+    /// Like `Inputs`, but also returns what trims have kept for open faults, so offsets can have gaps.
+    FaultInputs { workload: WorkloadIndex, from: InputOffset, limit: u32 },
+    /// Returns `Outputs`, with the rejections that trims have kept, so offsets can have gaps.
+    FaultOutputs { workload: WorkloadIndex, from: OutputStart, limit: u32 },
 }
 
 /// The records of one log that are before the audit horizon, whether or not they are trimmed.
@@ -62,6 +67,8 @@ impl Query {
             | Self::SnapshotAtOrBefore { workload, .. }
             | Self::SnapshotAtOrAfter { workload, .. }
             | Self::FirstUnexpired { workload, .. }
+            | Self::FaultInputs { workload, .. }
+            | Self::FaultOutputs { workload, .. }
             | Self::Chunk { workload, .. } => Some(workload),
             Self::Blob { .. } | Self::OutputsBySequence { .. } => None,
         }

@@ -10,7 +10,10 @@
 //! Within one workload's stream, `key` increases and `order` never decreases.
 
 use serde::{Deserialize, Serialize};
-use tailfold_protocol::codec::{DecodeError, decode_prefix, encode_into};
+use tailfold_protocol::{
+    codec::{DecodeError, decode_prefix, encode_into},
+    shard::OutputStart,
+};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) enum Stream {
@@ -59,6 +62,15 @@ pub(crate) fn get_tail(tails: &[Tails], workload: u32, stream: Stream) -> Tail {
 pub(crate) enum Bound {
     Key(u64),
     Order(u64),
+}
+
+impl From<OutputStart> for Bound {
+    fn from(start: OutputStart) -> Self {
+        match start {
+            OutputStart::Input(offset) => Self::Order(offset.0),
+            OutputStart::Output(offset) => Self::Key(offset.0),
+        }
+    }
 }
 
 impl Bound {

@@ -1,5 +1,7 @@
 //! Executes queries over consecutive segments and memtables.
 
+use std::cell::Cell;
+
 use bytes::Bytes;
 use tailfold_protocol::{
     InputOffset, OutputOffset, OutputSequence, Timestamp, WorkloadIndex,
@@ -13,7 +15,7 @@ use crate::{
     SequencedOutputBatch, StorageError,
     memtable::Memtable,
     record::{Bound, Record, Stream, Tail, Tails, Visitor},
-    segment::{Access, Segment, SegmentReader, read_tails},
+    segment::{Access, Segment, SegmentReader, Stage, read_tails},
 };
 
 /// `segments` followed by `memtables`. Each of them is a source.
@@ -41,18 +43,26 @@ impl RecordSources<'_> {
             Query::Inputs { workload, from, limit } => {
                 let mut batch = InputBatch::default();
                 self.scan_batch(workload.0, Stream::Inputs, Bound::Key(from.0), limit, |record| {
-                    let offset = InputOffset(record.id.key);
-                    let timestamp = Timestamp(record.id.order.cast_signed());
-                    let (cause, data) = record.payload.split_at(record.sequence as usize);
-                    batch.push(&InputRecord {
-                        offset,
-                        timestamp,
-                        data,
-                        cause: EncodedCause(cause),
-                    });
+                    batch.push(&decode_input(record));
                     Ok(batch.get_size_bytes() < max_bytes)
                 })?;
                 Ok(ReadResult::Inputs(batch))
+            }
+            Query::FaultInputs { workload, from, limit } => {
+                let (mut batch, bound) = (InputBatch::default(), Bound::Key(from.0));
+                self.scan_with_faults(workload.0, Stream::Inputs, bound, limit, |record| {
+                    batch.push(&decode_input(record));
+                    Ok(batch.get_size_bytes() < max_bytes)
+                })?;
+                Ok(ReadResult::Inputs(batch))
+            }
+            Query::FaultOutputs { workload, from, limit } => {
+                let mut batch = OutputBatch::default();
+                self.scan_with_faults(workload.0, Stream::Outputs, from.into(), limit, |record| {
+                    batch.push(&decode_output(record)?);
+                    Ok(batch.get_size_bytes() < max_bytes)
+                })?;
+                Ok(ReadResult::Outputs(batch))
             }
             Query::Outputs { workload, from, limit } => {
                 self.read_outputs(workload, Bound::Key(from.0), limit)
@@ -282,6 +292,34 @@ impl RecordSources<'_> {
         Ok(())
     }
 
+    /// Like [`Self::scan_batch`], but includes what the base segment keeps for open faults, and skips
+    /// trimmed records. A batch that starts in the base segment ends there.
+    fn scan_with_faults(
+        &self,
+        workload: u32,
+        stream: Stream,
+        bound: Bound,
+        limit: u32,
+        mut push: impl FnMut(&Record<'_>) -> Result<bool, DecodeError>,
+    ) -> Result<(), StorageError> {
+        let (count, mut result) = (Cell::new(0), Ok(true));
+        let visit = &mut |record: &Record<'_>| {
+            if count.get() < limit {
+                count.set(count.get() + 1);
+                result = push(record);
+            }
+            count.get() < limit && result == Ok(true)
+        };
+        if let Some(base) = self.segments.first().filter(|first| first.stage == Stage::Base) {
+            SegmentReader::new(base, self.access)
+                .scan_workload(workload, stream, bound, limit, visit)?;
+        }
+        if count.get() == 0 {
+            self.scan_workload(workload, stream, bound, limit, visit)?;
+        }
+        result.map(drop).map_err(StorageError::Malformed)
+    }
+
     /// Visits one workload's records from `bound`, and reads only the sources that hold some.
     fn scan_workload(
         &self,
@@ -316,6 +354,23 @@ impl RecordSources<'_> {
         visit: &mut Visitor<'_>,
     ) -> Result<bool, StorageError> {
         match self.segments.get(index) {
+            // The outputs of a base segment, and its inputs before its snapshot, are those of faults.
+            Some(base) if base.stage == Stage::Base && stream == Stream::Outputs => Ok(true),
+            Some(base) if base.stage == Stage::Base && stream == Stream::Inputs => {
+                let (mut reader, mut start) = (SegmentReader::new(base, self.access), 0);
+                reader.scan_workload(
+                    workload,
+                    Stream::Snapshots,
+                    Bound::Key(0),
+                    1,
+                    &mut |first| {
+                        start = first.id.key;
+                        false
+                    },
+                )?;
+                let visit = &mut |record: &Record<'_>| record.id.key < start || visit(record);
+                reader.scan_workload(workload, stream, bound, expected_count, visit)
+            }
             Some(segment) => SegmentReader::new(segment, self.access).scan_workload(
                 workload,
                 stream,
@@ -377,7 +432,15 @@ impl RecordSources<'_> {
 }
 
 #[inline]
-fn decode_output<'a>(record: &Record<'a>) -> Result<OutputRecord<'a>, DecodeError> {
+fn decode_input<'a>(record: &Record<'a>) -> InputRecord<'a> {
+    let (offset, timestamp) =
+        (InputOffset(record.id.key), Timestamp(record.id.order.cast_signed()));
+    let (cause, data) = record.payload.split_at(record.sequence as usize);
+    InputRecord { offset, timestamp, data, cause: EncodedCause(cause) }
+}
+
+#[inline]
+pub(crate) fn decode_output<'a>(record: &Record<'a>) -> Result<OutputRecord<'a>, DecodeError> {
     decode_timed_output(record).map(|(output, _)| output)
 }
 

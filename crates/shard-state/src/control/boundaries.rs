@@ -123,8 +123,12 @@ impl Workload {
         if continues && self.has_waiting_inputs() && is_withdrawn {
             return Some(offset);
         }
-        let mut pending = self.get_pending_boundaries().iter();
-        pending.find(|next| releases.is_withdrawn(next.deployment)).map(|next| next.input_offset)
+        let pending = self.get_pending_boundaries();
+        let withdrawn = releases.collect_withdrawn(pending.first()?.deployment);
+        pending
+            .iter()
+            .find(|next| withdrawn.contains(&next.deployment))
+            .map(|next| next.input_offset)
     }
 
     /// Returns the reason if the last committed migration failed.

@@ -59,11 +59,17 @@ impl FaultLedger {
     }
 
     pub fn get_untracked_range(&self) -> Range<InputOffset> {
-        self.untracked.clone().unwrap_or_default()
+        self.untracked.clone().unwrap_or(self.closed_offset..self.closed_offset)
     }
 
     pub(super) fn is_open(&self, offset: InputOffset) -> bool {
         offset >= self.closed_offset || self.get_untracked_range().contains(&offset)
+    }
+
+    /// Returns whether a rejection at `offset` that the ledger has not counted is open. Only a scan of
+    /// the history finds one, so only that or a copy closes it.
+    pub(super) fn is_uncounted_open(&self, offset: InputOffset) -> bool {
+        offset >= self.get_untracked_range().start && self.find_last_copy(offset) == offset
     }
 
     pub fn list_open(&self) -> &[FaultRange] {
@@ -146,7 +152,10 @@ impl FaultLedger {
         original_offset: InputOffset,
         saved_at: Timestamp,
     ) -> u64 {
-        assert!(self.is_open(original_offset), "input {original_offset} is closed");
+        assert!(
+            self.is_open(original_offset) || self.is_uncounted_open(original_offset),
+            "input {original_offset} is closed"
+        );
         let continues_run = |run: &&mut CopyRun| {
             (run.offset + run.count, run.original_offset + run.count) == (offset, original_offset)
         };
@@ -191,8 +200,11 @@ impl FaultLedger {
         closed_count
     }
 
-    pub(super) fn expire_copies(&mut self, horizon_start: Timestamp) {
-        self.copies.drain(..self.copies.partition_point(|run| run.saved_at < horizon_start));
+    /// Keeps the runs that have a copy at or after `kept_offset`.
+    pub(super) fn expire_copies(&mut self, horizon_start: Timestamp, kept_offset: InputOffset) {
+        let is_expired =
+            |run: &CopyRun| run.saved_at < horizon_start && run.offset + run.count <= kept_offset;
+        self.copies.drain(..self.copies.partition_point(is_expired));
     }
 }
 

@@ -1,11 +1,12 @@
 //! Appends faulted inputs again, each at most once.
 
 use tailfold_protocol::{
-    Error, InputOffset,
+    Error, InputOffset, WorkloadIndex,
     codec::encode_value,
     effect::{EncodedCause, InputCause},
     origin::{InputOrigin, Redrive},
     records::InputRecord,
+    version::FormatVersion,
 };
 use tailfold_storage::GroupStore;
 
@@ -29,7 +30,7 @@ impl ShardState {
         store: &mut GroupStore,
         observer: &mut impl ApplyObserver,
     ) -> Result<Vec<(InputOffset, InputOrigin)>, Error> {
-        let Redrive { app, key, inputs, end, scans_history } = redrive;
+        let Redrive { app, key, inputs, end, scans_history, dismissed_counts } = redrive;
         let index = self.find_workload(*app, key);
         let index = index.ok_or_else(|| Error::NotFound(format!("workload {key:?}")))?;
         let processed = self.workloads[index].position.next_input_offset;
@@ -38,22 +39,27 @@ impl ShardState {
             .map(|input| (input.offset, count_redriven_timers(input).is_none()))
             .chain([(*end, false)])
             .is_sorted_by(|left, right| left < right);
-        if *end > processed || !is_ascending {
+        let dismissed_offsets = dismissed_counts.iter().map(|(offset, _)| offset).chain([end]);
+        if *end > processed
+            || !is_ascending
+            || !dismissed_offsets.is_sorted_by(|left, right| left < right)
+        {
             return Err(Error::InvalidRequest(format!(
                 "a redrive needs ascending offsets below end={end}, which must be at most the \
                  {processed} processed inputs"
             )));
         }
         let (time, horizon_start) = (self.time, self.horizon_start);
+        let is_v4 = self.active_version >= FormatVersion::V4;
         let faults = self.workloads[index].get_faults();
-        let is_open = |offset| {
+        let is_open = |input: &&InputRecord<'_>| {
             if *scans_history {
-                faults.is_open(offset)
+                faults.is_open(input.offset) || (is_v4 && self.is_open_v2_message(index, input))
             } else {
-                offset >= faults.get_closed_offset()
+                input.offset >= faults.get_closed_offset()
             }
         };
-        let open_inputs: Vec<_> = inputs.iter().filter(|input| is_open(input.offset)).collect();
+        let open_inputs: Vec<_> = inputs.iter().filter(is_open).collect();
         let mut closed_count = 0;
         for input in &open_inputs {
             let offset =
@@ -66,11 +72,17 @@ impl ShardState {
         }
         let faults =
             &mut self.get_workload_and_releases(index).0.control.get_or_insert_default().faults;
+        for &(offset, fault_count) in dismissed_counts {
+            closed_count += faults.record_redrive(offset, fault_count);
+            closed_count += faults.close_faults(offset + 1);
+        }
         closed_count += faults.close_faults(*end);
         if *scans_history {
             faults.close_untracked_faults(*end);
         }
-        faults.expire_copies(horizon_start);
+        // Only its run shows that the rejection of a copy is a fault.
+        let first_open = faults.list_open().first().map_or(processed, |range| range.start);
+        faults.expire_copies(horizon_start, if is_v4 { first_open } else { InputOffset(u64::MAX) });
         let originals = inputs.iter().filter(|input| count_redriven_timers(input).is_none());
         let copies = faults.list_copies(&Vec::from_iter(originals.map(|input| input.offset)));
         let timers = self.workloads[index].timers.as_ref();
@@ -86,5 +98,16 @@ impl ShardState {
         status.redriven_input_count += open_inputs.len() as u64;
         self.index_incidents(index);
         Ok(copies)
+    }
+
+    /// Returns whether `input`, which was rejected, is an open message that the ledger has not counted.
+    fn is_open_v2_message(&self, index: WorkloadIndex, input: &InputRecord<'_>) -> bool {
+        let workload = &self.workloads[index];
+        let passed = workload.boundaries.iter().rfind(|last| last.input_offset <= input.offset);
+        let passed = passed.map_or(workload.initial_deployment, |last| last.deployment);
+        let running = workload.find_running_deployment(passed);
+        !self.get_releases(workload.app).get_deployment(running).has_v3_rules()
+            && matches!(input.cause.decode(), Ok(Some(InputCause::Message { .. })))
+            && workload.get_faults().is_uncounted_open(input.offset)
     }
 }

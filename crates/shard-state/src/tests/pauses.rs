@@ -28,6 +28,7 @@ impl TestCluster {
             inputs,
             end: InputOffset(end),
             scans_history,
+            dismissed_counts: Vec::new(),
         };
         let appended_count = self.shard.state.counters.input_count;
         self.shard.apply_command(Command::Redrive(redrive));

@@ -228,8 +228,14 @@ impl Simulation {
         for shard in self.world.config.initial_map.list_shards() {
             for (app, name) in APPS {
                 let (key_prefix, search, start) = (String::new(), String::new(), WorkloadIndex(0));
-                let request =
-                    ShardRequest::ListWorkloads { app, key_prefix, start, limit: u32::MAX, search };
+                let request = ShardRequest::ListWorkloads {
+                    app,
+                    key_prefix,
+                    start,
+                    limit: u32::MAX,
+                    search,
+                    max_bytes: None,
+                };
                 let Response::Shard(ShardResponse::Workloads(workloads)) =
                     self.require_response(shard, Request::Shard(request))?
                 else {

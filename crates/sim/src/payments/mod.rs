@@ -100,10 +100,10 @@ impl Payments {
     }
 }
 
-/// A fault past the horizon cannot be redriven. The other traffic resends its keyed inputs of all
-/// rounds after a resumption, when a long pause has made their keys expire, so it uses no keys.
+/// The other traffic resends its keyed inputs of all rounds after a resumption, when a long pause has
+/// made their keys expire, so it uses no keys.
 pub fn adapt_profile(profile: &mut Profile) {
-    (profile.short_audit_horizon, profile.idempotency_key_probability) = (None, 0.0);
+    profile.idempotency_key_probability = 0.0;
 }
 
 /// Retries the input with its idempotency key until it is acknowledged.

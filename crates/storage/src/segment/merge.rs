@@ -3,7 +3,8 @@
 //! A block of a single workload and a full output table are copied without recompression.
 
 use super::{
-    Access, BlockEntry, Extent, Segment, SegmentReader, SegmentWriter, Selection, Stage, Table,
+    Access, BlockEntry, Extent, OpenFaults, Segment, SegmentReader, SegmentWriter, Selection,
+    Stage, Table,
     tails::{SegmentTails, read_all_tails, read_changed_tails},
 };
 use crate::{
@@ -66,9 +67,13 @@ pub(crate) fn merge_segments(
 }
 
 /// Replaces `segments`, which start the history and end before the horizon, with a base segment.
-pub(crate) fn trim_segments(segments: &[Segment]) -> Result<Segment, StorageError> {
+pub(crate) fn trim_segments(
+    segments: &[Segment],
+    faults: &OpenFaults,
+) -> Result<Segment, StorageError> {
     let last = segments.last().expect("a trim has at least one segment");
-    let selection = Selection::select_for_trimming(segments)?;
+    let mut selection = Selection::select_for_trimming(segments)?;
+    let output_selection = selection.add_rejections(&faults.list_rejections(segments)?);
     let first_index = segments[0].extent.first_index;
     let extent = Extent { first_index, first_sequence: last.extent.sequence_end, ..last.extent };
     let directory = last.file.get_directory();
@@ -95,7 +100,14 @@ pub(crate) fn trim_segments(segments: &[Segment]) -> Result<Segment, StorageErro
                 }
                 merge_tables(writer, stream, cursors, &selection)?;
             }
-            Ok(())
+            let mut cursors = Vec::new();
+            for segment in segments.chunks(1).take_while(|_| !faults.is_empty()) {
+                for mut cursor in open_cursors(&list_tables(segment, Stream::Outputs)?)? {
+                    cursor.entries.retain(|entry| faults.intersects_block(entry));
+                    cursors.extend((!cursor.entries.is_empty()).then_some(cursor));
+                }
+            }
+            merge_tables(writer, Stream::Outputs, cursors, &output_selection)
         },
     )
 }

@@ -11,6 +11,7 @@
 
 mod indexed_block;
 mod merge;
+mod open_faults;
 mod reader;
 mod retention;
 mod tails;
@@ -19,6 +20,8 @@ mod writer;
 use std::sync::Arc;
 
 pub(crate) use merge::{merge_segments, trim_segments};
+pub use open_faults::FaultDecoder;
+pub(crate) use open_faults::OpenFaults;
 pub(crate) use reader::{Access, SegmentReader};
 pub(crate) use retention::{Selection, SnapshotReferences};
 use serde::{Deserialize, Serialize};
@@ -69,7 +72,8 @@ pub(crate) enum Stage {
     },
     Final,
     Archived(ArchivedObject),
-    /// The first segment after a trim: what replays need from before the horizon. Always local.
+    /// The first segment after a trim: what replays and redrives need from before the horizon.
+    /// Always local.
     Base,
 }
 

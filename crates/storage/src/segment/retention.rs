@@ -14,7 +14,7 @@ use tailfold_protocol::{
 use super::{Access, BlockEntry, Segment, SegmentReader};
 use crate::{
     StorageError,
-    record::{Record, Stream, Tails, get_tail},
+    record::{Record, RecordId, Stream, Tails, get_tail},
 };
 
 /// Thinning keeps at least one of this many consecutive snapshots. Agents space snapshots by
@@ -87,9 +87,10 @@ impl KeySet {
     }
 }
 
-/// The kept keys by workload index and stream. The default keeps everything.
+/// The kept keys by workload index and stream, and those of other workloads. The default keeps
+/// everything.
 #[derive(Default)]
-pub(crate) struct Selection(HashMap<u32, [KeySet; 4]>);
+pub(crate) struct Selection(HashMap<u32, [KeySet; 4]>, KeySet);
 
 impl Selection {
     /// Keeps each workload's last snapshot in `segments` and what a replay from it needs.
@@ -97,6 +98,18 @@ impl Selection {
         let workloads = SnapshotReferences::read_all(segments, false)?;
         let take_last = |(workload, mut snapshots): (_, Vec<_>)| Some((workload, snapshots.pop()?));
         Ok(Self::select_from_snapshots(workloads.into_iter().filter_map(take_last)))
+    }
+
+    /// Also keeps the inputs of `rejections`, which are sorted. Returns the selection of their outputs.
+    pub(super) fn add_rejections(&mut self, rejections: &[RecordId]) -> Self {
+        let mut outputs = Self(HashMap::new(), KeySet::new([], u64::MAX));
+        for ids in rejections.chunk_by(|left, right| left.workload == right.workload) {
+            let keys = &mut self.0.entry(ids[0].workload).or_default()[Stream::Inputs as usize];
+            *keys = KeySet::new(ids.iter().map(|id| id.order), keys.start);
+            outputs.0.entry(ids[0].workload).or_default()[Stream::Outputs as usize] =
+                KeySet::new(ids.iter().map(|id| id.key), u64::MAX);
+        }
+        outputs
     }
 
     /// Keeps one snapshot of each workload, its chunks, and all later inputs, chunks and snapshots.
@@ -113,6 +126,7 @@ impl Selection {
                 .into_iter()
                 .map(|(workload, snapshot)| (workload, select_keys(snapshot)))
                 .collect(),
+            KeySet::default(),
         )
     }
 
@@ -153,12 +167,12 @@ impl Selection {
                 .iter()
                 .map(|(&index, snapshots)| (index, select_keys(index, snapshots)))
                 .collect(),
+            KeySet::default(),
         ))
     }
 
     pub(super) fn get_keys(&self, workload: u32, stream: Stream) -> &KeySet {
-        static ALL_KEYS: KeySet = KeySet { listed: Vec::new(), start: 0 };
-        self.0.get(&workload).map_or(&ALL_KEYS, |sets| &sets[stream as usize])
+        self.0.get(&workload).map_or(&self.1, |sets| &sets[stream as usize])
     }
 
     /// Returns false only if the block has no kept record. The tails precede and end its segment.

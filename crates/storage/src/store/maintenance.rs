@@ -4,7 +4,7 @@
 
 use std::{io, sync::Arc, time::Duration};
 
-use tailfold_protocol::{GroupId, machine::JobClass};
+use tailfold_protocol::{GroupId, machine::JobClass, version::FormatVersion};
 
 use super::{
     GroupStore,
@@ -17,7 +17,7 @@ use crate::{
     file::{Directory, StoredFile},
     keys::KeyRun,
     manifest::{ExpiredObject, Manifest},
-    segment::{Segment, Stage, merge_segments, trim_segments},
+    segment::{OpenFaults, Segment, Stage, merge_segments, trim_segments},
     workloads::WorkloadRun,
 };
 
@@ -113,9 +113,13 @@ impl GroupStore {
             .filter(|segment| storage.archive.is_some() && segment.stage != Stage::Base)
             .map(|segment| ExpiredObject { name: segment.get_object_name(), delete_at })
             .collect();
-        let is_remote = inputs.iter().any(Segment::is_archived);
+        let decoder = self.fault_decoder.filter(|_| self.manifest.version >= FormatVersion::V4);
+        let runs = self.manifest.workload_runs.clone();
+        let is_remote =
+            inputs.iter().any(Segment::is_archived) || runs.iter().any(|run| run.file.is_remote());
         let job = move || -> Result<Completion, StorageError> {
-            let base = trim_segments(&inputs)?;
+            let faults = decoder.map(|decoder| OpenFaults::read_all(&runs, decoder)).transpose()?;
+            let base = trim_segments(&inputs, &faults.unwrap_or_default())?;
             Ok(Box::new(move |store| {
                 store.replace_segments(&inputs, base, |manifest| {
                     manifest.expired_objects.extend(expired_objects)

@@ -45,7 +45,7 @@ use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use self::{flush::SealedMemtable, jobs::Scheduler, scrub::Scrubber};
 use crate::{
-    Checkpoint,
+    Checkpoint, FaultDecoder,
     file::Directory,
     manifest::{Manifest, Times},
     memtable::Memtable,
@@ -89,6 +89,7 @@ pub struct GroupStore {
     scrubber: Scrubber,
     /// Whether this replica verifies, and if necessary uploads, a segment that is due for the archive.
     is_uploader: bool,
+    fault_decoder: Option<FaultDecoder>,
 }
 
 impl GroupStore {
@@ -222,6 +223,12 @@ impl GroupStore {
         if self.version >= FormatVersion::V4 {
             self.times.trim_limit = self.times.trim_limit.max(Some(sequence.0));
         }
+    }
+
+    /// From format version 4, trims keep the rejections in the ranges that `decoder` finds, with their
+    /// inputs. Call before the first poll.
+    pub fn set_fault_decoder(&mut self, decoder: FaultDecoder) {
+        self.fault_decoder = Some(decoder);
     }
 
     /// Returns the oldest retained output sequence.

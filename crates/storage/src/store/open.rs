@@ -129,6 +129,7 @@ impl GroupStore {
             removal_queue: Default::default(),
             scrubber: Scrubber::default(),
             is_uploader: true,
+            fault_decoder: None,
         };
         store.update_seal_threshold();
         store.update_corruption();

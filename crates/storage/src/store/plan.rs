@@ -75,7 +75,10 @@ impl GroupStore {
 
     fn needs_files(&self, query: Query, memory: &RecordSources<'_>) -> bool {
         let (stream, bound) = match query {
-            Query::Inputs { from, .. } => (Stream::Inputs, Bound::Key(from.0)),
+            Query::Inputs { from, .. } | Query::FaultInputs { from, .. } => {
+                (Stream::Inputs, Bound::Key(from.0))
+            }
+            Query::FaultOutputs { from, .. } => (Stream::Outputs, from.into()),
             Query::Outputs { from, .. } => (Stream::Outputs, Bound::Key(from.0)),
             Query::OutputsOfInputs { from, .. } | Query::OutputsOfInput { offset: from, .. } => {
                 (Stream::Outputs, Bound::Order(from.0))
@@ -132,6 +135,9 @@ impl GroupStore {
                 if self.get_first_output_sequence().0 > 0 =>
             {
                 Query::OutputsOfInputs { workload, from, limit: limit.min(1) }
+            }
+            Query::FaultOutputs { workload, from, limit } => {
+                Query::FaultOutputs { workload, from, limit: limit.min(1) }
             }
             // An input's own outputs commit in one step, so no seal divides them.
             Query::OutputsOfInput { .. } => query,

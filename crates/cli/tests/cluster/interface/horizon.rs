@@ -3,7 +3,7 @@
 use serde_json::json;
 use tailfold_client::Client;
 use tailfold_protocol::{
-    InputOffset,
+    Error, InputOffset, Role,
     shard::{ShardResponse, WorkloadQuery},
 };
 
@@ -66,18 +66,45 @@ async fn refuses_expired_inputs_outputs_and_cursors_before_they_are_trimmed() {
 }
 
 #[tokio::test]
-async fn redrive_reports_the_faults_whose_inputs_have_expired() {
-    let fixture = Fixture::start().await;
-    fixture.append("!").await;
+async fn redrive_appends_an_open_fault_after_its_history_is_trimmed() {
+    let mut fixture = Fixture::start().await;
+    for node in fixture.cluster.list_nodes(Role::Log) {
+        let cluster = &mut fixture.cluster;
+        cluster
+            .update_config(node, |config| {
+                config.set_tuning("replication", "seal_interval", "500ms")
+            })
+            .unwrap();
+        cluster.kill_node(node).unwrap();
+    }
+    fixture.cluster.start_nodes().unwrap();
+    fixture.cluster.wait_until_ready().unwrap();
+    let client = Client::connect(fixture.cluster.get_client_config()).await.unwrap();
+    let app = client.find_application("echo").await.unwrap();
+    for data in ["old", "!", "old"] {
+        fixture.append(data).await;
+    }
     fixture.wait_until_processed().await;
     set_horizon(&fixture, "1s").await;
-    let is_refused = async || fixture.get(&format!("{WORKLOAD}/inputs")).await.status == 410;
-    wait_until("the input expires", is_refused).await.unwrap();
-    let faults = fixture.get("/v1/apps/echo/rejections").await.parse_lines();
-    assert_eq!((faults.len(), &faults[0]["kind"]), (1, &json!("expired")));
+    let is_trimmed = async || {
+        let query = WorkloadQuery::Inputs { from: InputOffset(2), limit: 1 };
+        matches!(client.read_workload(app, "m1", query).await, Err(Error::Trimmed { .. }))
+    };
+    wait_until("the inputs are trimmed", is_trimmed).await.unwrap();
+    set_horizon(&fixture, "1d").await;
+    for query in ["", "?all=true"] {
+        let faults = fixture.get(&format!("/v1/apps/echo/rejections{query}")).await.parse_lines();
+        let faults = faults.iter().map(|fault| json!([fault["input_offset"], fault["kind"]]));
+        assert_eq!(Vec::from_iter(faults), [json!([1, "trap"])]);
+    }
     let summary = fixture.send("POST /v1/apps/echo/redrive", "").await.parse_json();
     assert_eq!(
         summary,
-        json!({"workload_count": 0, "input_count": 0, "expired_count": 1, "waiting_count": 0})
+        json!({"workload_count": 1, "input_count": 1, "expired_count": 0, "waiting_count": 0})
     );
+    let query = WorkloadQuery::FaultInputs { from: InputOffset(3), limit: 9 };
+    let Ok(ShardResponse::Inputs(copies)) = client.read_workload(app, "m1", query).await else {
+        panic!("the copy is not readable");
+    };
+    assert!(copies.iter().map(|input| input.unwrap().data).eq([b"!"]));
 }

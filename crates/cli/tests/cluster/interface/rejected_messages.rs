@@ -116,6 +116,125 @@ async fn a_rejected_copy_is_a_fault_and_a_retry_returns_the_last_copy() {
     fixture.wait_until_healthy().await;
 }
 
+/// Sets a timer at each input. Its handler returns an error.
+const FAILING_TIMER: &str = r#"(module
+  (import "tailfold" "emit" (func $emit (param i32 i32)))
+  (import "tailfold" "set_timer" (func $set_timer (param i64 i64)))
+  (memory (export "memory") 1) (data (i32.const 0) "tailfold:abort:overdue")
+  (func (export "apply") (param i32 i64 i64) (call $set_timer (i64.const 7) (local.get 2)))
+  (func (export "handle_timer") (param i64 i64 i64) (call $emit (i32.const 0) (i32.const 22)) unreachable))"#;
+
+struct Version2Cluster {
+    cluster: LocalCluster,
+    client: Client,
+    directory: tempfile::TempDir,
+    _permit: tokio::sync::SemaphorePermit<'static>,
+}
+
+impl Version2Cluster {
+    async fn start() -> anyhow::Result<Self> {
+        let (_permit, directory) = (acquire_cluster_permit().await, tempfile::tempdir()?);
+        let mut options = LocalOptions::new(BINARY);
+        (options.settings.shard_count, options.settings.format_version) = (2, FormatVersion::V2);
+        let mut cluster = LocalCluster::open(&directory.path().join("cluster"), options)?;
+        // The activation of a later version waits for the gateway.
+        for node in [Role::Log, Role::Agent].map(|role| cluster.list_nodes(role)).concat() {
+            cluster.start_node(node, &[])?;
+        }
+        cluster.wait_until_ready()?;
+        let client = Client::connect(cluster.get_client_config()).await?;
+        Ok(Self { cluster, client, directory, _permit })
+    }
+
+    async fn run_command(&self, command: &str) -> anyhow::Result<Value> {
+        run_json_command(&format!(
+            "{command} --cluster {}/cluster",
+            self.directory.path().display()
+        ))
+        .await
+    }
+
+    async fn deploy_module(&self, app: &str, module: &str, options: &str) -> anyhow::Result<Value> {
+        let path = self.directory.path().join("module.wat");
+        std::fs::write(&path, module)?;
+        self.run_command(&format!("deploy {app} {}{options}", path.display())).await
+    }
+
+    async fn wait_for_offset(&self, app: &str, offset: u64) -> anyhow::Result<()> {
+        let app = self.client.find_application(app).await?;
+        let is_processed = async || {
+            let info = self.client.describe_workload(app, "a").await;
+            info.is_ok_and(|info| {
+                info.is_some_and(|info| info.position.next_input_offset.0 == offset)
+            })
+        };
+        wait_until("the inputs are processed", is_processed).await
+    }
+
+    async fn activate_latest_version(&mut self) -> anyhow::Result<()> {
+        self.cluster.start_nodes()?;
+        let is_active = async || {
+            let map = self.client.fetch_cluster_map().await;
+            map.is_ok_and(|map| map.active_version == FormatVersion::LATEST)
+        };
+        wait_until("the latest format version is active", is_active).await
+    }
+
+    /// Returns the offset and the kind of each fault in the history, and whether it is open.
+    async fn scan_history(&self, app: &str) -> anyhow::Result<Vec<(u64, FaultKind, bool)>> {
+        let app = self.client.find_application(app).await?;
+        let faults: Vec<_> = self.client.list_faults(app, &HISTORY).await?.try_concat().await?;
+        Ok(faults.iter().map(|fault| (fault.input_offset.0, fault.kind, fault.is_open)).collect())
+    }
+}
+
+const HISTORY: FaultSelection = FaultSelection { key: None, scans_history: true };
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_plain_redrive_closes_no_message_of_format_version_2() -> anyhow::Result<()> {
+    let mut cluster = Version2Cluster::start().await?;
+    cluster.deploy_module("sink", &build_receiver(1, 3), "").await?;
+    cluster.deploy_module("source", FORWARDER, " --send-to sink").await?;
+    cluster.run_command("append sink a --data trap").await?;
+    cluster.run_command("append source a --data closed").await?;
+    cluster.wait_for_offset("sink", 3).await?;
+    assert_eq!(cluster.run_command("redrive sink").await?["input_count"], 1);
+    cluster.activate_latest_version().await?;
+    for (is_open, expected_count) in [(true, 2), (false, 0)] {
+        let messages = [1, 2].map(|offset| (offset, FaultKind::Message, is_open));
+        assert_eq!(cluster.scan_history("sink").await?[1..], messages);
+        let summary = cluster.client.redrive_faults("sink", &HISTORY, None).await?;
+        assert_eq!(summary.input_count, expected_count);
+        cluster.wait_for_offset("sink", 6).await?;
+    }
+    Ok(())
+}
+
+async fn fail_timer_in_version_2() -> anyhow::Result<Version2Cluster> {
+    let mut cluster = Version2Cluster::start().await?;
+    cluster.deploy_module("clock", FAILING_TIMER, "").await?;
+    cluster.run_command("append clock a --data set").await?;
+    cluster.wait_for_offset("clock", 2).await?;
+    cluster.activate_latest_version().await?;
+    Ok(cluster)
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_scan_lists_the_error_of_a_timer_of_format_version_2() -> anyhow::Result<()> {
+    let cluster = fail_timer_in_version_2().await?;
+    assert_eq!(cluster.scan_history("clock").await?, [(1, FaultKind::Timer, false)]);
+    Ok(())
+}
+
+/// A known issue in README.md.
+#[tokio::test(flavor = "multi_thread")]
+#[should_panic(expected = "the timer is not redriven")]
+async fn redrives_the_error_of_a_timer_of_format_version_2() {
+    let cluster = fail_timer_in_version_2().await.unwrap();
+    let summary = cluster.client.redrive_faults("clock", &HISTORY, None).await.unwrap();
+    assert_eq!(summary.input_count, 1, "the timer is not redriven");
+}
+
 #[tokio::test(flavor = "multi_thread")]
 async fn a_scan_finds_and_redrives_messages_rejected_in_format_version_2() -> anyhow::Result<()> {
     let (_permit, directory) = (acquire_cluster_permit().await, tempfile::tempdir()?);
@@ -159,4 +278,32 @@ async fn a_scan_finds_and_redrives_messages_rejected_in_format_version_2() -> an
         assert_eq!((summary.input_count, summary.expired_count), (expected_count, 0));
     }
     Ok(())
+}
+
+#[tokio::test]
+async fn a_dismissal_beside_a_waiting_timer_leaves_only_that_fault_counted() {
+    // An input of 1 byte sets a timer that traps, one of 2 bytes traps, and one of 3 bytes loops.
+    let module = r#"(module
+      (import "tailfold" "set_timer" (func $set_timer (param i64 i64)))
+      (memory (export "memory") 1)
+      (func (export "apply") (param $length i32) (param i64 i64)
+        (if (i32.eq (local.get $length) (i32.const 2)) (then unreachable))
+        (loop (br_if 0 (i32.eq (local.get $length) (i32.const 3))))
+        (call $set_timer (i64.const 7) (i64.add (local.get 2) (i64.const 1))))
+      (func (export "handle_timer") (param i64 i64 i64) unreachable))"#;
+    let fixture = Fixture::start().await;
+    fixture.send("PUT /v1/apps/bank?gas_per_input=100000", module).await.parse_json();
+    // The timer is set only after the last input is saved, so no input is appended for it.
+    fixture.run_checked("pause bank").await;
+    let batch = ["x", "xx", "xx"].map(|text| json!({"key": "a", "text": text}).to_string());
+    fixture.send("POST /v1/apps/bank/inputs", batch.join("\n")).await.get_text();
+    fixture.send("POST /v1/apps/bank/workloads/a/inputs", "xxx").await.parse_json();
+    fixture.run_checked("resume bank").await;
+    let is_paused = async || fixture.wait_for_pause("a").await == json!([3, "limit"]);
+    wait_until("the last input exceeds its limit", is_paused).await.unwrap();
+    let summary = fixture.send("DELETE /v1/apps/bank/rejections", "").await.parse_json();
+    assert_eq!((&summary["input_count"], &summary["waiting_count"]), (&json!(2), &json!(1)));
+    let client = Client::connect(fixture.cluster.get_client_config()).await.unwrap();
+    let app = client.find_application("bank").await.unwrap();
+    assert_eq!(client.describe_application(app).await.unwrap().open_fault_count, 1);
 }

@@ -1,0 +1,91 @@
+//! Finds the rejections that a trim keeps, so that a redrive can still append their inputs.
+
+use std::collections::BTreeMap;
+
+use tailfold_protocol::{codec::DecodeError, fault::FaultRange, records::OutputBody};
+
+use super::{Access, BlockEntry, Segment, SegmentReader};
+use crate::{
+    StorageError,
+    record::{RecordCodec, RecordId, Stream},
+    record_sources::decode_output,
+    workloads::WorkloadRun,
+};
+
+/// Returns the ranges of a workload's open faults, given its stored state.
+pub type FaultDecoder = fn(&[u8]) -> Result<Vec<FaultRange>, DecodeError>;
+
+/// The ranges of open faults, by workload index.
+#[derive(Default)]
+pub(crate) struct OpenFaults(BTreeMap<u32, Vec<FaultRange>>);
+
+impl OpenFaults {
+    /// `runs` must be from a checkpoint at or after the end of the segments to trim. A fault is
+    /// recorded with its rejection and never reopens, so they have every fault that is still open.
+    pub fn read_all(runs: &[WorkloadRun], decode: FaultDecoder) -> Result<Self, StorageError> {
+        let mut faults = BTreeMap::new();
+        WorkloadRun::scan_runs(runs, |row| {
+            if row.workload < crate::FIRST_AUXILIARY_ROW && !row.state.is_empty() {
+                let ranges = decode(row.state).map_err(StorageError::Malformed)?;
+                faults.extend((!ranges.is_empty()).then_some((row.workload, ranges)));
+            }
+            Ok(())
+        })?;
+        Ok(Self(faults))
+    }
+
+    /// Returns false only if the block of outputs has none in a range.
+    pub(super) fn intersects_block(&self, BlockEntry { first, last, .. }: &BlockEntry) -> bool {
+        let mut workloads = self.0.range(first.workload..=last.workload);
+        workloads.any(|(&workload, ranges)| {
+            ranges.iter().any(|range| {
+                (first.workload, first.order) < (workload, range.end.0)
+                    && (workload, range.start.0) <= (last.workload, last.order)
+            })
+        })
+    }
+
+    /// Returns the rejections of `segments` that are in a range, by workload and key.
+    pub(super) fn list_rejections(
+        &self,
+        segments: &[Segment],
+    ) -> Result<Vec<RecordId>, StorageError> {
+        let mut rejections = Vec::new();
+        for segment in segments.iter().take_while(|_| !self.is_empty()) {
+            let mut reader = SegmentReader::new(segment, Access::Bulk);
+            for table in reader.read_root()?.list_tables(Stream::Outputs) {
+                let entries = reader.read_block_index(table)?;
+                for entry in entries.iter().filter(|entry| self.intersects_block(entry)) {
+                    let block = reader.read_block(&entry.handle, 0)?;
+                    self.collect_rejections(&block, &mut rejections)
+                        .map_err(reader.wrap_decode())?;
+                }
+            }
+        }
+        rejections.sort_by_key(|id| id.workload);
+        Ok(rejections)
+    }
+
+    fn collect_rejections(
+        &self,
+        mut block: &[u8],
+        rejections: &mut Vec<RecordId>,
+    ) -> Result<(), DecodeError> {
+        let mut codec = RecordCodec::default();
+        while !block.is_empty() {
+            let record = codec.decode_record(&mut block)?;
+            let Some(ranges) = self.0.get(&record.id.workload) else { continue };
+            let output = decode_output(&record)?;
+            if matches!(output.body, OutputBody::Rejected { .. })
+                && FaultRange::contains_offset(ranges, output.input_offset)
+            {
+                rejections.push(record.id);
+            }
+        }
+        Ok(())
+    }
+
+    pub(super) fn is_empty(&self) -> bool {
+        self.0.is_empty()
+    }
+}

@@ -1,0 +1,19 @@
+# A long history of deployments broke listings and stalled a shard
+
+**Found by** a model's independent test of storage and memory limits.
+
+**Symptom.** After 512 workloads had each failed 70 migrations with a long reason, `states`, `verify` and `deploy` failed.
+Separately, 20,000 workloads that woke after 1,000 deployments stalled their shard for 22 s, and took a log node to 2 GiB.
+
+**Cause.** A page of a listing was bounded by its count, and each description holds the workload's whole history. A woken
+workload gets one boundary for each deployment that it missed, and the search for withdrawals scanned all later
+deployments for each of them.
+
+**Fix.** A page also ends at 4 MiB. The client asks for that bound, because an older one takes a short page for the last.
+The withdrawals are collected in one pass.
+
+**What remains.** The boundaries themselves: about 64 bytes for each workload and deployment, which no budget counts and no
+trim removes, and one migration for each. On three cores, the other application still waited 29 s. To store a run of them as a range changes what agents, audits and exports read,
+and was not attempted. `the_memory_of_a_woken_workload_is_accounted` is the expected failure.
+
+**Test.** `workloads_whose_failed_migrations_exceed_a_frame_are_listed`.
