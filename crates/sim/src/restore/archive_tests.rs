@@ -394,6 +394,8 @@ fn an_archive_that_is_added_to_all_nodes_but_one_receives_the_backup() {
     replace_objects(simulation.get_bucket(), Objects::default());
     for &node in &nodes[..2] {
         simulation.run_for(MAX_STALL).unwrap();
+        simulation.world.stop_gracefully(node);
+        simulation.run_for(MAX_STALL).unwrap();
         simulation.world.kill_process(node);
         simulation.start_node(node).unwrap();
     }
