@@ -1,9 +1,7 @@
 """A virtual machine is restored with its memory, and the history forks. The operator follows
-"Forked history" in docs/operations.md: step 2 appends the exported inputs that the cluster
-lacks, and step 3 refers to "After a rewind", where producers resend their recent records with
-their idempotency keys. Each payment is then saved once. --retry: no producer resends an
-acknowledged record. One only retries, with its key, the payments whose response it did not get.
-Control: step 2 is omitted."""
+"Forked history" in docs/operations.md: producers resend with their idempotency keys, and the
+exported inputs that the cluster still lacks are appended. Each payment is then saved once, also a
+lost one whose payload equals that of a new one. Control: all payloads differ."""
 
 import json
 import os
@@ -16,8 +14,6 @@ from pathlib import Path
 
 from support.harness import BINARY, Result, require, run_check, wait_until
 from support.installed import InstalledCluster, build_digit_module
-
-IS_RETRY = "--retry" in sys.argv
 
 
 def check_fork_runbook(is_control: bool) -> Result:
@@ -39,6 +35,11 @@ def check_fork_runbook(is_control: bool) -> Result:
                     time.sleep(0.1)
                 statuses.append(status)
             return statuses
+
+        def append_without_key(text: str) -> None:
+            path = "/v1/apps/ledger/workloads/m1/inputs"
+            status = cluster.request("POST", path, text.encode(), timeout_s=20)[0]
+            require(status == 200, f"an append returned {status}")
 
         def read_inputs() -> list[dict]:
             status, body = cluster.request(
@@ -64,22 +65,14 @@ def check_fork_runbook(is_control: bool) -> Result:
         wait_until(
             lambda: time.sleep(0.3) or cluster.get_status()["shards"][0]["leader"], 10, "a leader"
         )
-        # The virtual machine of log-1 stops, so these appends time out and reach at most log-0's WAL.
-        unacknowledged_names = [f"unacknowledged-{index}" for index in range(3)] * IS_RETRY
-        leader = cluster.get_status()["shards"][0]["leader"]
-        require(not IS_RETRY or leader == "log-0", f"leader={leader}, expected log-0; run again")
         cluster.kill_nodes("log-1")
-        require(
-            200 not in send_payments(unacknowledged_names, 0.05),
-            "an append succeeded without a majority",
-        )
         cluster.kill_nodes("log-0")
         for index, path in enumerate(paths):
             shutil.rmtree(path)
             subprocess.run(["cp", "-a", cluster.directory / f"image-{index}", path], check=True)
         cluster.start_nodes("log-1", "log-2")
         require(
-            set(send_payments([*unacknowledged_names, "after-0", "after-1"])) == {200},
+            set(send_payments(["after-0", "after-1"])) == {200},
             "an append failed",
         )
         cluster.start_nodes("log-0")
@@ -103,32 +96,22 @@ def check_fork_runbook(is_control: bool) -> Result:
             check=True,
         ).stdout
         print(export, file=sys.stderr)
-        timestamps = {record["offset"]: record["timestamp"] for record in read_inputs()}
-        missing = [
-            record
-            for record in map(json.loads, export.splitlines())
-            if timestamps.get(record["offset"]) != record["timestamp"]
-        ]
-        for record in [] if is_control else missing:
-            require(
-                cluster.request(
-                    "POST",
-                    "/v1/apps/ledger/workloads/m1/inputs",
-                    record["text"].encode(),
-                    timeout_s=20,
-                )[0]
-                == 200,
-                "step 2 failed",
-            )
         cluster.empty_data_directory("log-0")
         cluster.start_nodes("log-0")
-        if is_control or not IS_RETRY:
-            send_payments(["before-0", *lost_names, *unacknowledged_names, "after-0", "after-1"])
-        counts = Counter(record["text"] for record in read_inputs())
-        duplicates = sorted(name for name, count in counts.items() if count > 1)
-        return not duplicates and set(lost_names) <= set(
-            counts
-        ), f"duplicate_count={len(duplicates)} of {len(counts)} payments: {duplicates}"
+        # The producer of the last lost payment cannot resend it.
+        send_payments(["before-0", *lost_names[:-1], "after-0", "after-1"])
+        new_name = "new" if is_control else lost_names[-1]
+        append_without_key(new_name)
+        exported = list(map(json.loads, export.splitlines()))
+        lost_counts = Counter(record["text"] for record in exported)
+        lost_counts -= Counter(record["text"] for record in read_inputs())
+        for text in lost_counts.elements():
+            append_without_key(text)
+        actual = Counter(record["text"] for record in read_inputs())
+        expected = Counter(["before-0", *lost_names, "after-0", "after-1", new_name])
+        return actual == expected, (
+            f"missing_count={(expected - actual).total()} duplicate_count={(actual - expected).total()}"
+        )
 
 
 run_check(check_fork_runbook)
