@@ -30,7 +30,8 @@ pub struct CopyOptions {
 
 impl Client {
     /// Deploys an instrumented module and waits until every shard has installed it, so that it
-    /// governs every input appended afterward. The cluster refuses any other module. This is the
+    /// governs every input appended afterward, except in a workload whose migration fails. The
+    /// cluster refuses any other module. This is the
     /// last step of `tailfold_deploy::deploy_source`, which first runs the dry run.
     pub async fn deploy_module(
         &self,

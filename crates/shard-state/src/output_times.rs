@@ -95,4 +95,17 @@ mod tests {
             assert!((get_time(expected)..=get_time(expected + tolerance)).contains(&bound));
         }
     }
+
+    /// A known issue: marks are thinned, so the first unexpired output is only a lower bound.
+    #[test]
+    #[should_panic(expected = "outputs stay readable past the horizon")]
+    fn expires_each_output_at_the_horizon() {
+        let get_time = |second: u64| Timestamp(second as i64 * 1_000_000);
+        let mut times = OutputTimes::default();
+        for second in 0..100_000 {
+            times.record_tail(get_time(second), OutputSequence(second + 1), get_time(0));
+        }
+        let is_exact = |second| times.find_first_unexpired(get_time(second)).0 == second;
+        assert!((0..1000).all(is_exact), "outputs stay readable past the horizon");
+    }
 }

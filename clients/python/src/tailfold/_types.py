@@ -12,7 +12,7 @@ FaultAction = Literal["pause", "reject"]
 class Record(NamedTuple):
     """One input for the workload `key`.
 
-    The client generates `idempotency_key` if it is None. Pass your own, such as a payment id, to
+    The client's own retries need no `idempotency_key`. Pass one, such as a payment id, to
     make an append safe to repeat after your process restarts.
     """
 
