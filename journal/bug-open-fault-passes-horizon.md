@@ -24,3 +24,8 @@ ranges have merged, the deliberate rejections between their faults are kept too.
 **Tests.** `trims_keep_only_open_faults_and_hide_them_from_other_reads`,
 `redrive_appends_an_open_fault_after_its_history_is_trimmed`. The simulator's `payments` variant no longer excludes short
 horizons.
+
+**A sibling.** A model's independent test of recorded histories showed that `rejections --all` and `redrive --all` failed
+while a workload's inputs passed the horizon, because each read checked it again. A scan now applies it once, at its start,
+and continues after records that a trim has removed meanwhile. `a_scan_of_the_history_continues_while_its_inputs_expire`
+shows that.

@@ -73,6 +73,8 @@ struct FaultScanner {
     is_v4: bool,
     /// The number of faults in `info.open_faults` that have not been read.
     unread_count: u64,
+    /// The number of faults that were read, and whose inputs were trimmed before their redrive.
+    trimmed_count: u64,
 }
 
 impl FaultScanner {
@@ -104,6 +106,7 @@ impl FaultScanner {
             scans_history,
             is_v4,
             unread_count,
+            trimmed_count: 0,
         })
     }
 
@@ -207,7 +210,11 @@ impl FaultScanner {
             prefixes.insert(offset, (FaultKind::Redrive, prefix));
         }
         while self.scans_history && !offsets.is_empty() {
-            for input in self.read_near_inputs(offsets, |offset| *offset).await?.iter() {
+            let inputs = self.read_near_inputs(offsets, |offset| *offset).await?;
+            if inputs.is_empty() {
+                break;
+            }
+            for input in inputs.iter() {
                 let InputRecord { offset, cause, .. } = input?;
                 offsets = &offsets[offsets.partition_point(|other| *other <= offset)..];
                 let cause = cause.decode()?;
@@ -222,45 +229,57 @@ impl FaultScanner {
         Ok(prefixes)
     }
 
-    /// Reads at least the input of the first of `items`, which ascend, and those that are near it.
+    /// Reads the input of the first of `items`, which ascend, and those that are near it. Starts later
+    /// if a trim has overtaken the scan, and returns none if it has removed all later inputs.
     async fn read_near_inputs<T>(
         &self,
         items: &[T],
         get_offset: impl Fn(&T) -> InputOffset,
     ) -> Result<InputBatch, Error> {
-        let (WorkloadInfo { app, key, .. }, from) = (&self.info, get_offset(&items[0]));
+        let from = get_offset(&items[0]);
         let near_count =
             items.partition_point(|item| get_offset(item) < from + MAX_INPUTS_PER_READ);
         let limit = (get_offset(&items[near_count - 1]).0 - from.0 + 1) as u32;
-        let inputs = if self.is_v4 {
-            let query = WorkloadQuery::FaultInputs { from, limit };
-            expect_variant!(
-                self.client.read_workload(*app, key, query).await?,
-                ShardResponse::Inputs
-            )?
-        } else {
-            self.client.read_inputs(*app, key, from, limit).await?
+        let build_query = |from| match self.is_v4 {
+            true => WorkloadQuery::FaultInputs { from: InputOffset(from), limit },
+            false => WorkloadQuery::Inputs { from: InputOffset(from), limit },
         };
-        let first = inputs.iter().next().transpose()?.map(|input| input.offset);
-        match first == Some(from) {
-            true => Ok(inputs),
-            false => Err(Error::NotFound(format!("input {from} of workload {key:?}"))),
-        }
+        expect_variant!(self.read_retained(from.0, build_query).await?, ShardResponse::Inputs)
     }
 
     async fn read_outputs(&self, from: OutputStart, limit: u32) -> Result<OutputBatch, Error> {
         let (client, WorkloadInfo { app, key, .. }) = (&self.client, &self.info);
-        match from {
+        let response = match from {
             _ if self.is_v4 => {
-                let query = WorkloadQuery::FaultOutputs { from, limit };
-                expect_variant!(
-                    client.read_workload(*app, key, query).await?,
-                    ShardResponse::Outputs
-                )
+                client.read_workload(*app, key, WorkloadQuery::FaultOutputs { from, limit }).await?
             }
-            OutputStart::Input(from) => client.read_outputs_of_inputs(*app, key, from, limit).await,
+            OutputStart::Input(from) => {
+                client
+                    .read_workload(*app, key, WorkloadQuery::OutputsOfInputs { from, limit })
+                    .await?
+            }
             OutputStart::Output(from) => {
-                client.read_outputs(*app, key, from, limit, Duration::ZERO).await
+                let wait = Duration::ZERO;
+                let build_query =
+                    |from| WorkloadQuery::Outputs { from: OutputOffset(from), limit, wait };
+                self.read_retained(from.0, build_query).await?
+            }
+        };
+        expect_variant!(response, ShardResponse::Outputs)
+    }
+
+    /// Reads from `from`, or from the first later offset that no trim has removed. The horizon applies
+    /// only at the start of a scan, because it moves.
+    async fn read_retained(
+        &self,
+        mut from: u64,
+        build_query: impl Fn(u64) -> WorkloadQuery,
+    ) -> Result<ShardResponse, Error> {
+        loop {
+            match self.client.read_workload(self.info.app, &self.info.key, build_query(from)).await
+            {
+                Err(Error::Trimmed { first, .. }) if first > from => from = first,
+                result => return result,
             }
         }
     }
@@ -329,7 +348,7 @@ impl FaultScanner {
         Ok(RedriveSummary {
             workload_count: (closed_count > 0).into(),
             input_count: closed_count as u64,
-            expired_count: self.take_expired_count(),
+            expired_count: self.take_expired_count() + self.trimmed_count,
             waiting_count: waiting_count as u64,
         })
     }
@@ -348,11 +367,20 @@ impl FaultScanner {
         Ok(faults.len())
     }
 
-    async fn redrive_inputs(&self, mut faults: &[Fault]) -> Result<usize, Error> {
+    async fn redrive_inputs(&mut self, mut faults: &[Fault]) -> Result<usize, Error> {
         let mut copy_count = 0;
         while let Some(from) = faults.first().map(|fault| fault.input_offset) {
             let (mut batch, mut end) = (InputBatch::default(), from);
-            for input in self.read_near_inputs(faults, |fault| fault.input_offset).await?.iter() {
+            let inputs = self.read_near_inputs(faults, |fault| fault.input_offset).await?;
+            let first = inputs.iter().next().transpose()?.map(|input| input.offset);
+            if first != Some(from) {
+                let count = faults
+                    .partition_point(|fault| first.is_none_or(|first| fault.input_offset < first));
+                (self.trimmed_count, faults) =
+                    (self.trimmed_count + count as u64, &faults[count..]);
+                continue;
+            }
+            for input in inputs.iter() {
                 let input = input?;
                 let count = faults.partition_point(|fault| fault.input_offset <= input.offset);
                 if count == 0

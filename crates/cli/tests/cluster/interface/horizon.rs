@@ -1,7 +1,8 @@
 //! Reads of records that are past the audit horizon and still stored.
 
+use futures_util::TryStreamExt;
 use serde_json::json;
-use tailfold_client::Client;
+use tailfold_client::{Client, FaultSelection};
 use tailfold_protocol::{
     Error, InputOffset, Role,
     shard::{ShardResponse, WorkloadQuery},
@@ -107,4 +108,35 @@ async fn redrive_appends_an_open_fault_after_its_history_is_trimmed() {
         panic!("the copy is not readable");
     };
     assert!(copies.iter().map(|input| input.unwrap().data).eq([b"!"]));
+}
+
+#[tokio::test]
+async fn a_scan_of_the_history_continues_while_its_inputs_expire() {
+    // The rejections of the first read have long reasons, so that a second read follows.
+    const INPUT_COUNT: usize = 1500;
+    let module = format!(
+        r#"(module (import "tailfold" "emit" (func $emit (param i32 i32)))
+        (memory (export "memory") 1) (data (i32.const 0) "tailfold:abort:{:x<1000}")
+        (func (export "apply") (param i32) (param $offset i64) (param i64)
+          (if (i64.ne (i64.rem_u (local.get $offset) (i64.const 1499)) (i64.const 0))
+            (then (call $emit (i32.const 0) (i32.const 1015))))
+          unreachable))"#,
+        ""
+    );
+    let fixture = Fixture::start().await;
+    fixture.send("PUT /v1/apps/bank", module).await.parse_json();
+    let inputs = "{\"key\":\"a\",\"text\":\"1\"}\n".repeat(INPUT_COUNT);
+    fixture.send("POST /v1/apps/bank/inputs", inputs).await.get_text();
+    fixture.wait_for_offset("bank", "a", INPUT_COUNT).await;
+    let client = Client::connect(fixture.cluster.get_client_config()).await.unwrap();
+    let app = client.find_application("bank").await.unwrap();
+    let selection = FaultSelection { key: None, scans_history: true };
+    let mut batches = client.list_faults(app, &selection).await.unwrap();
+    assert_eq!(batches.try_next().await.unwrap().unwrap().len(), 1);
+    set_horizon(&fixture, "1s").await;
+    let is_refused =
+        async || fixture.get("/v1/apps/bank/workloads/a/inputs?from=1499").await.status == 410;
+    wait_until("the inputs expire", is_refused).await.unwrap();
+    let faults = batches.try_concat().await.unwrap();
+    assert!(faults.iter().map(|fault| fault.input_offset.0).eq([1499]), "{faults:?}");
 }

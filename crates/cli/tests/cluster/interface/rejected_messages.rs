@@ -210,6 +210,25 @@ async fn a_plain_redrive_closes_no_message_of_format_version_2() -> anyhow::Resu
     Ok(())
 }
 
+#[tokio::test(flavor = "multi_thread")]
+async fn redrive_reports_the_faults_that_expired_before_version_4() -> anyhow::Result<()> {
+    let cluster = Version2Cluster::start().await?;
+    cluster.deploy_module("sink", &build_receiver(1, 1), "").await?;
+    cluster.run_command("append sink a --data trap").await?;
+    cluster.wait_for_offset("sink", 1).await?;
+    cluster.run_command("retention --audit-horizon 1s --confirm-deletion").await?;
+    let is_expired = async || {
+        cluster
+            .scan_history("sink")
+            .await
+            .is_ok_and(|faults| faults == [(0, FaultKind::Expired, true)])
+    };
+    wait_until("the fault expires", is_expired).await?;
+    let summary = cluster.client.redrive_faults("sink", &Default::default(), None).await?;
+    assert_eq!((summary.input_count, summary.expired_count), (0, 1));
+    Ok(())
+}
+
 async fn fail_timer_in_version_2() -> anyhow::Result<Version2Cluster> {
     let mut cluster = Version2Cluster::start().await?;
     cluster.deploy_module("clock", FAILING_TIMER, "").await?;
