@@ -135,6 +135,8 @@ async fn an_admin_client_resets_an_offset_after_a_takeover() {
     let fixture = Fixture::start_with(|options| options.gateway_count = 2).await;
     let no_member = (&StrBytes::default(), -1);
     let mut administrator = connect_to_gateway(&fixture, 0).await;
-    assert_eq!(move_group(&fixture, 0).await.commit_offset(no_member, 20).await, Ok(()));
+    for index in [1, 0] {
+        assert_eq!(move_group(&fixture, index).await.commit_offset(no_member, 20).await, Ok(()));
+    }
     assert_eq!(administrator.commit_offset(no_member, 0).await, Ok(()), "the reset is refused");
 }
