@@ -106,7 +106,7 @@ fn holds_across_membership_changes() {
 }
 
 #[test]
-#[ignore = "explores 9 million states; CI runs it"]
+#[ignore = "explores 17 million states; CI runs it"]
 fn holds_across_the_replacement_of_a_voter() {
     let budget = Budget { membership_changes: 2, ..MEMBERSHIP_CHANGES.budget };
     explore_states(GroupModel { budget, ..MEMBERSHIP_CHANGES }).assert_properties();
