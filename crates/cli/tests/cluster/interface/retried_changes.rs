@@ -301,7 +301,11 @@ async fn a_delayed_skip_ends_no_later_pause_before_version_4() {
     assert!(skip.as_mut().now_or_never().is_none());
     client.pause_workloads("echo", Some("a"), None).await.unwrap();
     tokio::time::sleep(Duration::from_millis(1100)).await;
-    assert!(skip.await.is_err(), "the delayed skip ended a later pause");
+    // On a busy machine, the first poll can already send the skip, which then precedes the pause.
+    let result = skip.await;
+    let app = client.find_application("echo").await.unwrap();
+    let pause = client.describe_workload(app, "a").await.unwrap().unwrap().pause;
+    assert!(pause.is_some(), "the delayed skip ended a later pause: {result:?}");
 }
 
 /// A known issue: nothing tells this request from one that its caller sends after the pause.
