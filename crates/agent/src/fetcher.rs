@@ -55,6 +55,8 @@ pub struct Fetcher {
     queued: BTreeMap<AppId, VecDeque<Resource>>,
     sent: BTreeMap<RequestId, (Resource, MonotonicTime)>,
     last_request_id: RequestId,
+    /// What the bulk connection had received at the last poll, and when that count last changed.
+    progress: (u64, MonotonicTime),
 }
 
 impl Fetcher {
@@ -128,6 +130,10 @@ impl Fetcher {
         port: &mut Port,
         network: &mut dyn Network,
     ) {
+        let received_bytes = port.bulk.map_or(0, |bulk| network.get_received_bytes(bulk));
+        if received_bytes != self.progress.0 {
+            self.progress = (received_bytes, now);
+        }
         for (app, queue) in &mut self.queued {
             while !queue.is_empty()
                 && self.sent.values().filter(|(sent, _)| sent.get_app() == *app).count()
@@ -153,12 +159,12 @@ impl Fetcher {
         self.queued.retain(|_, queue| !queue.is_empty());
     }
 
-    /// Returns whether a request on `bulk` has timed out.
+    /// Returns whether a request on `bulk` has timed out, while that connection received nothing.
     pub fn has_timed_out(&self, now: MonotonicTime, bulk: ConnectionId) -> bool {
         let histories = self.histories.values().filter(|request| request.connection == bulk);
         let mut send_times =
             histories.map(|request| request.sent_at).chain(self.sent.values().map(|sent| sent.1));
-        send_times.any(|sent_at| sent_at + REQUEST_TIMEOUT <= now)
+        send_times.any(|sent_at| sent_at.max(self.progress.1) + REQUEST_TIMEOUT <= now)
     }
 
     /// Queues the resources again after the bulk connection closed, and returns the workloads

@@ -97,6 +97,13 @@ impl Leader {
             .for_each(Progress::restart_probing);
     }
 
+    pub fn record_contact(&mut self, node: NodeId) {
+        let followers = self.followers.iter_mut();
+        followers
+            .filter(|peer| peer.replica.get_node() == node)
+            .for_each(|peer| peer.silent_ticks = 0);
+    }
+
     /// Forgets what `replica` has acknowledged.
     pub fn reset_progress(&mut self, replica: ReplicaId, last_index: LogIndex) {
         if let Some(follower) = self.followers.iter_mut().find(|peer| peer.replica == replica) {

@@ -189,6 +189,23 @@ impl RaftNode {
         }
     }
 
+    /// Reports that a large message of `node` is arriving, behind which its heartbeats or their responses
+    /// wait. It postpones the timeouts, and confirms no read barrier.
+    pub fn handle_partial_message(&mut self, node: NodeId) {
+        let may_respond = self.is_participating() && self.conflict.is_none();
+        match &mut self.role {
+            Role::Leader(leader) => leader.record_contact(node),
+            &mut Role::Follower { leader: Some(leader) }
+                if leader.get_node() == node && may_respond =>
+            {
+                self.timer.restart(true);
+                let status = self.follower_status;
+                self.send(leader, RaftBody::HeartbeatResponse { barrier_id: None, status });
+            }
+            _ => {}
+        }
+    }
+
     /// Reports that messages to and from `node` were lost with their connection.
     pub fn handle_disconnection(&mut self, node: NodeId) {
         if let Role::Leader(leader) = &mut self.role {

@@ -30,6 +30,8 @@ pub(crate) struct Progress {
     /// A follower that resumes answers all the heartbeats of its pause at once. Only the first
     /// response after each heartbeat causes a probe.
     awaits_heartbeat_response: bool,
+    /// Whether appends have timed out since the last acknowledgement. They can still be on a slow link.
+    has_timed_out: bool,
     /// The last index of each unacknowledged append.
     inflight_indexes: VecDeque<LogIndex>,
     /// In this tick, a follower that catches up is sent entries only while it lacks more than this.
@@ -52,6 +54,7 @@ impl Progress {
             is_probing: true,
             is_probe_due: true,
             awaits_heartbeat_response: false,
+            has_timed_out: false,
             inflight_indexes: VecDeque::new(),
             min_lag_bytes: 0,
             confirmed_barrier_id: None,
@@ -90,7 +93,7 @@ impl Progress {
             {
                 self.sent_index = if self.is_probing { index } else { self.sent_index.max(index) };
                 (self.matched_index, self.is_probing, self.stalled_ticks) = (index, false, 0);
-                self.is_probe_due = false;
+                (self.is_probe_due, self.has_timed_out) = (false, false);
                 while self.inflight_indexes.pop_front_if(|last| *last <= index).is_some() {}
             }
             RaftBody::HeartbeatResponse { barrier_id, status } => {
@@ -132,6 +135,7 @@ impl Progress {
             self.stalled_ticks = self.stalled_ticks.saturating_add(1);
         }
         if self.stalled_ticks > timeouts.retransmission_ticks {
+            self.has_timed_out = true;
             self.restart_probing();
         }
     }
@@ -159,11 +163,16 @@ impl Progress {
                 term_starts: tail.get_term_starts().to_vec(),
             });
         };
-        let entries = if has_room {
-            tail.read_entries_after(previous.index, MAX_APPEND_BYTES)
-        } else {
-            Vec::new()
+        let mut entries = match has_room {
+            true => tail.read_entries_after(previous.index, MAX_APPEND_BYTES),
+            false => Vec::new(),
         };
+        // A probe repeats with each heartbeat, so copies of its entries would fill a slow link.
+        let is_large =
+            || entries.first().is_some_and(|entry| entry.data.len() as u64 > MAX_APPEND_BYTES);
+        if self.is_probing && (self.has_timed_out || is_large()) {
+            entries.clear();
+        }
         if !self.is_probing && !entries.is_empty() {
             self.sent_index = previous.index + entries.len() as u64;
             self.inflight_indexes.push_back(self.sent_index);

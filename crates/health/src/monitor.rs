@@ -84,6 +84,16 @@ impl Monitor {
         }
     }
 
+    /// Records that a frame of `node` is arriving. A round trip that waits for a large one is not measured.
+    pub fn record_partial_frame(&mut self, now: MonotonicTime, node: NodeId, is_large: bool) {
+        if let Some(peer) = self.peers.get_mut(&node) {
+            peer.silence.record_frame(now);
+            if is_large {
+                peer.round_trips.restart_probe();
+            }
+        }
+    }
+
     pub fn build_probe(&mut self, now: MonotonicTime, node: NodeId) -> Option<LinkProbe> {
         Some(self.peers.get_mut(&node)?.round_trips.build_probe(now))
     }

@@ -58,6 +58,12 @@ pub trait Network {
     /// [`FormatVersion::OLDEST_LIVE`] if it is not established.
     fn get_wire_version(&self, connection: ConnectionId) -> FormatVersion;
 
+    /// Returns the bytes that `connection` has received since its handshake, including those of an
+    /// incomplete message.
+    fn get_received_bytes(&self, _connection: ConnectionId) -> u64 {
+        0
+    }
+
     /// Returns the kernel's counts for `connection`, if it has any. Costs a system call.
     fn read_segment_counts(&self, _connection: ConnectionId) -> Option<SegmentCounts> {
         None

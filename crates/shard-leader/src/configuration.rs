@@ -31,6 +31,8 @@ const RETRY_INTERVAL: Duration = Duration::from_millis(20);
 pub struct ConfigurationSync {
     /// The connection of the fetch in progress.
     connection: Option<ConnectionId>,
+    /// What that connection had received at the last poll.
+    received_bytes: u64,
     /// The end of the fetch's timeout, or of the delay before the next fetch.
     deadline: MonotonicTime,
     /// The node that answered last, or the leader that it named. A fetch without it can go to a
@@ -97,6 +99,7 @@ impl ConfigurationSync {
         if version > state.active_version {
             proposals.activate_version(version);
         }
+        self.record_progress(context);
         self.replicate_directory(context, state, proposals);
         if state.active_version >= FormatVersion::V3 {
             self.replicate_slowdown(context, state, proposals);
@@ -172,6 +175,16 @@ impl ConfigurationSync {
             self.start_fetch(context, request);
         }
         Some(self.deadline)
+    }
+
+    /// Restarts the timeouts while a large module arrives.
+    fn record_progress(&mut self, context: &Context<'_>) {
+        let received_bytes =
+            self.connection.map_or(0, |connection| context.network.get_received_bytes(connection));
+        if std::mem::replace(&mut self.received_bytes, received_bytes) < received_bytes {
+            self.deadline = context.now.monotonic + FETCH_TIMEOUT;
+            self.waiting_since = self.waiting_since.and(Some(context.now.monotonic));
+        }
     }
 
     /// Returns for how long no node has supplied an update, beyond the timeouts of two silent ones.

@@ -65,6 +65,8 @@ pub(crate) struct Connection {
     wire_version: FormatVersion,
     /// The part of the event loop's memory charge that is for this connection.
     pub(crate) charged_bytes: usize,
+    /// After decryption.
+    pub(crate) received_bytes: u64,
     tls: TlsSession,
     decoder: FrameDecoder,
     /// The start of an incomplete TLS record or handshake message.
@@ -112,6 +114,7 @@ impl Connection {
             is_flush_scheduled: false,
             is_deferrable: false,
             charged_bytes: 0,
+            received_bytes: 0,
             wire_version: FormatVersion::OLDEST_LIVE,
             tls,
             decoder: FrameDecoder::default(),
@@ -200,6 +203,7 @@ impl Connection {
         };
         scratch[..start].copy_from_slice(&self.partial_record);
         let result = self.tls.process_records(&mut scratch[..end], &mut self.ciphertext, |chunk| {
+            self.received_bytes += chunk.len() as u64;
             Ok(self
                 .decoder
                 .decode_chunk(self.wire_version, chunk, |message| messages.push(message))?)

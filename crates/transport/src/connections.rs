@@ -427,6 +427,10 @@ impl Network for Connections {
             .unwrap_or(FormatVersion::OLDEST_LIVE)
     }
 
+    fn get_received_bytes(&self, id: ConnectionId) -> u64 {
+        self.connections.get(&id).map_or(0, |connection| connection.received_bytes)
+    }
+
     fn read_segment_counts(&self, id: ConnectionId) -> Option<SegmentCounts> {
         crate::tcp_info::read_segment_counts(self.connections.get(&id)?.socket.as_ref()?)
     }

@@ -2,7 +2,7 @@
 
 use tailfold_protocol::replication::{EntryKind, GroupMessage, RaftBody, RaftMessage};
 
-use crate::group::Group;
+use crate::{group::Group, host::get_node_id};
 
 fn count_entry_bytes(messages: &[GroupMessage]) -> usize {
     let entries = messages.iter().flat_map(|message| match message {
@@ -72,4 +72,28 @@ fn a_resumed_follower_receives_one_probe_and_then_a_bounded_window() {
     let [leader, follower] =
         [0, 2].map(|index| group.get_raft(index).get_log().get_last_position());
     assert_eq!(follower, leader);
+}
+
+#[test]
+fn an_entry_on_a_slow_link_is_sent_once_and_keeps_its_leader() {
+    const ENTRY_BYTES: usize = 8 << 20;
+    let mut group = Group::new(3, 3);
+    group.update_raft(0, |raft| raft.campaign());
+    group.deliver_all(&[0, 1, 2]);
+    group.update_raft(0, |raft| {
+        _ = raft.propose_entry(EntryKind::Command, vec![0; ENTRY_BYTES].into())
+    });
+    for _ in 0..100 {
+        for follower in [1, 2] {
+            group.update_raft(follower, |raft| raft.handle_partial_message(get_node_id(0)));
+            group.run_tick(&[follower]);
+            group.deliver_link((follower, 0));
+        }
+        group.run_tick(&[0]);
+    }
+    assert_eq!(count_entry_bytes(&group.links[&(0, 1)]), ENTRY_BYTES);
+    group.deliver_all(&[0, 1, 2]);
+    let leader = group.get_raft(0);
+    assert!(leader.is_leader());
+    assert_eq!(leader.get_commit_index(), leader.get_log().get_last_position().index);
 }

@@ -196,8 +196,10 @@ impl Lane {
         lane.proposal_interval.tick(config.min_proposal_interval..=config.max_proposal_interval);
         let input_rate = lane.proposal_interval.get_input_rate();
         lane.info.leader_orders.tick(lane.info.now.monotonic, input_rate, &lane.info.map);
+        let sending_peers = lane.peers.detect_partial_frames(network);
         let disconnected_peers = lane.peers.tick(network);
         for (group, replica) in &mut self.replicas {
+            sending_peers.iter().for_each(|peer| replica.handle_partial_frame(*peer));
             disconnected_peers.iter().for_each(|peer| replica.handle_peer_disconnection(*peer));
             let awaits_map = replica.get_raft().get_leader().is_none()
                 && lane.sessions.has_later_peer(&lane.info.map, *group);

@@ -43,6 +43,8 @@ struct Peer {
     needed_until: u64,
     is_needed_by_peer: bool,
     last_receipt_tick: u64,
+    /// Of the link, at the last tick or frame.
+    received_bytes: u64,
     next_keepalive_tick: u64,
     next_connect_tick: u64,
 }
@@ -180,6 +182,7 @@ impl Peers {
         }
         if peer.link == Some(connection) {
             peer.last_receipt_tick = self.tick_count;
+            peer.received_bytes = network.get_received_bytes(connection);
         }
         peer.health = Some((health, now));
         self.monitor.record_frame(now, node, &health, probe.filter(|_| !is_adopted));
@@ -194,6 +197,22 @@ impl Peers {
         peer.next_connect_tick = self.tick_count + RECONNECT_TICKS;
         self.monitor.record_disconnection(*node);
         Some(*node)
+    }
+
+    /// Returns the peers from which only a part of a frame has arrived since the last tick. They count
+    /// as responsive, because their heartbeats wait behind that frame. Call before [`Self::tick`].
+    pub fn detect_partial_frames(&mut self, network: &dyn Network) -> Vec<NodeId> {
+        let mut nodes = Vec::new();
+        for (node, peer) in &mut self.peers {
+            let received_bytes = peer.link.map_or(0, |link| network.get_received_bytes(link));
+            if std::mem::replace(&mut peer.received_bytes, received_bytes) < received_bytes {
+                let is_large = std::mem::replace(&mut peer.last_receipt_tick, self.tick_count)
+                    < self.tick_count;
+                self.monitor.record_partial_frame(self.now, *node, is_large);
+                nodes.extend(is_large.then_some(*node));
+            }
+        }
+        nodes
     }
 
     /// Closes silent links and returns their peers.

@@ -191,4 +191,8 @@ impl Network for ServiceNetwork<'_> {
     fn get_queued_bytes(&self, connection: ConnectionId) -> usize {
         self.network.get_queued_bytes(connection)
     }
+
+    fn get_received_bytes(&self, connection: ConnectionId) -> u64 {
+        self.network.get_received_bytes(connection)
+    }
 }

@@ -16,6 +16,7 @@ mod queued_reads;
 mod reboots;
 mod restart;
 mod slow_disks;
+mod slow_links;
 mod wal_directory;
 mod wal_size;
 

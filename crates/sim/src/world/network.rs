@@ -87,6 +87,8 @@ pub struct SimulatedNetwork {
     pub delay_probability: f64,
     /// For each degraded sender, an added delay and the probability that a packet has it.
     pub added_delays: BTreeMap<NodeId, (Duration, f64)>,
+    /// Blocked paths on which the bytes of an incomplete frame keep arriving.
+    pub slow_paths: BTreeSet<(NodeId, NodeId)>,
     pub last_arrival_at: MonotonicTime,
     /// Covers the time and content of every delivered message.
     pub trace_hash: u64,
@@ -393,6 +395,15 @@ impl Network for LoopNetwork<'_> {
         } else {
             FormatVersion::OLDEST_LIVE
         }
+    }
+
+    fn get_received_bytes(&self, connection: ConnectionId) -> u64 {
+        let is_slow = self.is_established(connection)
+            && self
+                .network
+                .slow_paths
+                .contains(&(self.network.get_node(get_peer(connection)), self.owner.node));
+        if is_slow { self.scheduler.now.0 } else { 0 }
     }
 
     fn get_queued_bytes(&self, connection: ConnectionId) -> usize {
