@@ -118,6 +118,9 @@ pub struct NodeHealth {
     pub has_damage: bool,
     #[serde(default, with = "crate::version::since_v4")]
     pub archive: crate::backup::ArchiveHealth,
+    /// Whether the disk is so full that the WAL has only its reserve left.
+    #[serde(default, with = "crate::version::since_v4")]
+    pub is_wal_out_of_space: bool,
 }
 
 /// A set of log nodes, in which indexes that are equal modulo 64 are indistinguishable.

@@ -92,6 +92,11 @@ pub trait Consensus {
     /// Reports the `time` of an applied entry, from which unreachable clocks are extrapolated.
     fn record_committed_time(&mut self, now: MonotonicTime, time: Timestamp);
 
+    /// Returns a node that commits need, and whose WAL has only its reserve left.
+    fn find_exhausted_wal(&self) -> Option<NodeId> {
+        None
+    }
+
     /// Returns whether a majority of the voters respond and are not stopping.
     fn has_stable_majority(&self) -> bool;
 

@@ -142,6 +142,7 @@ impl Lane {
             map_version: lane.info.map.version,
             write_latency: lane.writes.get_latency(lane.info.now.monotonic),
             is_disk_full: lane.info.node.is_disk_full(),
+            is_wal_out_of_space: lane.info.node.is_wal_out_of_space(),
             is_stopping: lane.info.is_stopping,
             is_catching_up: lane.info.node.is_catching_up(lane.info.now.monotonic),
             is_cut_off_from_agents: self.replicas.values().any(Replica::is_cut_off),

@@ -1,11 +1,14 @@
 //! Construction of a lane from the node's recovered state.
 
-use std::{collections::BTreeMap, sync::Arc};
+use std::{collections::BTreeMap, io::ErrorKind, sync::Arc};
 
 use rand::{RngExt, SeedableRng, rngs::Xoshiro256PlusPlus};
 use tailfold_health::ProposalInterval;
 use tailfold_protocol::{GroupId, LaneId, Now, machine::Executor};
-use tailfold_storage::wal::{Entry, Record};
+use tailfold_storage::{
+    StorageError,
+    wal::{Entry, Record},
+};
 
 use super::{Lane, LaneState, MarkFile, time_references::open_time_references};
 use crate::{
@@ -97,8 +100,20 @@ impl Lane {
             Some((StoredGroup::Active(state), entries)) => Some((state, entries)),
             None => None,
         };
-        let opened =
-            open_store(&lane.info.node, group, lane.info.executor.clone(), lane.random.random())?;
+        let opened = match open_store(
+            &lane.info.node,
+            group,
+            lane.info.executor.clone(),
+            lane.random.random(),
+        ) {
+            // The full disk has interrupted the replica's creation, which the lane repeats.
+            Err(StorageError::Io { source, .. })
+                if wal_state.is_none() && source.kind() == ErrorKind::StorageFull =>
+            {
+                return Ok(());
+            }
+            result => result?,
+        };
         let stored =
             StoredReplica { wal_state, mark: self.marks.get_mark(group), ..Default::default() };
         let replica = Replica::restore(&lane.info, group, opened, stored, lane.random.random())?;

@@ -48,6 +48,7 @@ pub struct NodeState {
     reports: Mutex<BTreeMap<GroupId, GroupReport>>,
     available_bytes: AtomicU64,
     is_disk_full: AtomicBool,
+    is_wal_out_of_space: AtomicBool,
     /// A monotonic time.
     catching_up_until: AtomicU64,
 }
@@ -79,6 +80,7 @@ impl NodeState {
             reports: Mutex::default(),
             available_bytes: AtomicU64::new(0),
             is_disk_full: AtomicBool::new(false),
+            is_wal_out_of_space: AtomicBool::new(false),
             catching_up_until: AtomicU64::new(0),
             config,
         }
@@ -128,7 +130,9 @@ impl NodeState {
         metrics::gauge!("tailfold_disk_available_bytes").set(data_available_bytes as f64);
         metrics::gauge!("tailfold_wal_disk_available_bytes").set(wal_available_bytes as f64);
         let min_available_bytes = self.config.replication.min_available_bytes;
-        let is_full = available_bytes < min_available_bytes || self.wal.is_out_of_space();
+        let is_wal_out_of_space = self.wal.is_out_of_space();
+        self.is_wal_out_of_space.store(is_wal_out_of_space, Ordering::Relaxed);
+        let is_full = available_bytes < min_available_bytes || is_wal_out_of_space;
         match (self.is_disk_full.swap(is_full, Ordering::Relaxed), is_full) {
             (false, true) => {
                 tracing::error!(
@@ -174,6 +178,10 @@ impl NodeState {
 
     pub fn get_available_bytes(&self) -> u64 {
         self.available_bytes.load(Ordering::Relaxed)
+    }
+
+    pub fn is_wal_out_of_space(&self) -> bool {
+        self.is_wal_out_of_space.load(Ordering::Relaxed)
     }
 
     pub fn is_disk_full(&self) -> bool {

@@ -84,7 +84,13 @@ impl DirectoryPair<'_> {
         let location = self.locate_wal(&identity)?;
         if !is_stored || location != identity.wal {
             identity.wal = location;
-            self.write_identity(&identity)?;
+            match self.write_identity(&identity) {
+                // The next start derives the same identity.
+                Err(NodeError::Io { cause, .. }) if cause.kind() == io::ErrorKind::StorageFull => {
+                    tracing::warn!(%cause, "the identity file is written at a later start");
+                }
+                result => result?,
+            }
         }
         if let Location::External { pair_id, .. } = identity.wal
             && self.read_wal_identity(&self.get_path(&identity.wal))?.is_none()

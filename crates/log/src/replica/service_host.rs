@@ -8,7 +8,7 @@ use tailfold_health::{CommitTimer, PeerView, ProposalInterval};
 use tailfold_protocol::{
     GroupId, LogIndex, MonotonicTime, NodeId, Now, Term, Timestamp,
     backup::Period,
-    replication::{EntryKind, ReplicaId},
+    replication::{EntryKind, NodeHealth, ReplicaId},
 };
 use tailfold_service::{Consensus, Context, Service};
 use tailfold_storage::{GroupStore, StorageError};
@@ -109,11 +109,22 @@ impl Consensus for ConsensusView<'_> {
     }
 
     fn find_full_disk(&self) -> Option<NodeId> {
+        self.find_node_without_space(|health| health.is_disk_full)
+    }
+
+    fn find_exhausted_wal(&self) -> Option<NodeId> {
+        self.find_node_without_space(|health| health.is_wal_out_of_space)
+    }
+}
+
+impl ConsensusView<'_> {
+    /// Returns a node that commits need, and of which `lacks_space` holds.
+    fn find_node_without_space(&self, lacks_space: fn(NodeHealth) -> bool) -> Option<NodeId> {
         let membership = self.raft.get_membership();
         let list_nodes = |is_full: bool| {
             let nodes = membership.voters.iter().map(|voter| voter.get_node());
             nodes.filter(move |node| {
-                self.peers.get_health(*node).is_some_and(|health| health.is_disk_full == is_full)
+                self.peers.get_health(*node).is_some_and(|health| lacks_space(health) == is_full)
             })
         };
         // A leader applies only what it has written, so its own disk must have space.

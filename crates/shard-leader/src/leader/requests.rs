@@ -99,6 +99,15 @@ impl Leader {
             {
                 self.reads.wait_for_barrier(PendingRead::new(requester, session, request))?;
             }
+            // Reads must not use up the WAL's reserve, which elections and steps need.
+            ShardRequest::Read { query: WorkloadQuery::OffsetAtTime { time }, .. }
+                if let Some(node) = context.consensus.find_exhausted_wal() =>
+            {
+                if time > Some(state.time) {
+                    return Err(Error::DiskFull { node });
+                }
+                self.reads.wait_for_barrier(PendingRead::new(requester, session, request))?;
+            }
             // The commit is the read's barrier, and it also moves the shard time and the horizon.
             ShardRequest::Read { query: WorkloadQuery::OffsetAtTime { .. }, .. } => {
                 let read = self.reads.admit_read(PendingRead::new(requester, session, request))?;

@@ -9,6 +9,7 @@ mod degradation;
 mod failed_disks;
 mod failover;
 mod first_start;
+mod full_disks;
 mod leader_orders;
 mod membership;
 mod old_histories;

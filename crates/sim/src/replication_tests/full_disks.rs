@@ -1,0 +1,78 @@
+//! Starts and reads on disks without a free byte.
+
+use std::path::Path;
+
+use tailfold_protocol::{cluster::GroupPlacement, shard::WorkloadQuery};
+use tailfold_storage::fs::FileSystem;
+
+use super::*;
+use crate::world::DATA_DIRECTORY;
+
+fn fill_disk(simulation: &mut Simulation, node: NodeId) {
+    let disk = &simulation.world.get_host(node).disk;
+    disk.set_capacity_bytes(Some(0));
+}
+
+/// Starts `node`, which must keep running, and rejoin once its disk has space.
+fn start_and_free_disk(simulation: &mut Simulation, node: NodeId) -> Result<(), Violation> {
+    simulation.start_node(node)?;
+    simulation.run_for(2 * SECOND)?;
+    simulation.world.get_host(node).disk.set_capacity_bytes(None);
+    simulation.require_convergence()
+}
+
+#[test]
+fn a_node_starts_on_a_full_disk_without_its_identity_file() {
+    run_scenario(3, 3, |simulation, nodes| {
+        simulation.world.kill_process(nodes[1]);
+        let path = Path::new(DATA_DIRECTORY).join("identity");
+        simulation.world.get_host(nodes[1]).disk.remove_file(&path).unwrap();
+        fill_disk(simulation, nodes[1]);
+        start_and_free_disk(simulation, nodes[1])
+    });
+}
+
+#[test]
+fn a_node_starts_on_a_full_disk_that_has_interrupted_the_creation_of_a_replica() {
+    run_scenario(4, 3, |simulation, nodes| {
+        let spare = *simulation.list_log_nodes().iter().find(|node| !nodes.contains(node)).unwrap();
+        fill_disk(simulation, spare);
+        let replicas = vec![nodes[0], nodes[1], spare];
+        simulation
+            .apply_change(Change::SetPlacements(vec![(SHARD, GroupPlacement { replicas })]))?;
+        simulation.run_for(SECOND)?;
+        simulation.world.kill_process(spare);
+        let disk = &simulation.world.get_host(spare).disk;
+        assert!(
+            tailfold_log::list_stored_groups(disk, DATA_DIRECTORY.as_ref())
+                .unwrap()
+                .contains(&SHARD)
+        );
+        start_and_free_disk(simulation, spare)
+    });
+}
+
+#[test]
+fn reads_of_the_current_time_leave_the_reserve_of_a_full_disk_to_other_work() {
+    run_scenario(3, 3, |simulation, nodes| {
+        nodes.iter().for_each(|node| fill_disk(simulation, *node));
+        let find_offset = |simulation: &mut Simulation, time| {
+            let (_, request) = simulation.prepare_read(0, WorkloadQuery::OffsetAtTime { time });
+            simulation.run_for(SECOND / 4)?;
+            simulation.send_request(Recipient::Leader(SHARD), request, 2 * SECOND)
+        };
+        let mut last_result = Ok(Response::Done);
+        while last_result.is_ok() {
+            let time = simulation.get_true_time();
+            last_result = find_offset(simulation, Some(time))?;
+        }
+        assert!(matches!(last_result, Err(Error::DiskFull { .. })), "{last_result:?}");
+        for _ in 0..100 {
+            find_offset(simulation, None)?.unwrap();
+        }
+        nodes
+            .iter()
+            .for_each(|node| simulation.world.get_host(*node).disk.set_capacity_bytes(None));
+        simulation.require_convergence()
+    });
+}
