@@ -267,8 +267,10 @@ impl Manifest {
         assert_ranges("workload run", &mut runs.map(|run| (run.first_index, run.last_index)));
         for [previous, next] in self.segments.array_windows() {
             assert!(
-                previous.extent.sequence_end == next.extent.first_sequence
-                    && next.stage != Stage::Base,
+                match next.stage {
+                    Stage::Base => previous.stage == Stage::Base,
+                    _ => previous.extent.sequence_end == next.extent.first_sequence,
+                },
                 "segments are not consecutive: directory={directory:?}, previous={:?}, next={:?}, stage={:?}",
                 previous.extent,
                 next.extent,

@@ -15,7 +15,7 @@ use crate::{
     SequencedOutputBatch, StorageError,
     memtable::Memtable,
     record::{Bound, Record, Stream, Tail, Tails, Visitor},
-    segment::{Access, Segment, SegmentReader, Stage, read_tails},
+    segment::{Access, Segment, SegmentReader, Stage, count_bases, read_tails},
 };
 
 /// `segments` followed by `memtables`. Each of them is a source.
@@ -148,6 +148,9 @@ impl RecordSources<'_> {
         offset: u64,
     ) -> Result<Option<u64>, StorageError> {
         let stream = Stream::Snapshots;
+        if offset < self.find_first_visible_key(workload, stream)? {
+            return Ok(None);
+        }
         let index = self.find_source(0, workload, stream, Bound::Key(offset.saturating_add(1)))?;
         let mut found = self.read_tail_before(index, workload, stream)?.key_end.checked_sub(1);
         if index < self.count_sources() {
@@ -160,6 +163,22 @@ impl RecordSources<'_> {
             })?;
         }
         Ok(found)
+    }
+
+    /// Returns the key from which the inputs or snapshots in several bases are kept, and otherwise 0.
+    fn find_first_visible_key(&self, workload: u32, stream: Stream) -> Result<u64, StorageError> {
+        let base_count = count_bases(self.segments);
+        if base_count <= 1 || !matches!(stream, Stream::Inputs | Stream::Snapshots) {
+            return Ok(0);
+        }
+        Ok(self
+            .read_tail_before(base_count, workload, Stream::Snapshots)?
+            .key_end
+            .saturating_sub(1))
+    }
+
+    fn get_last_base_index(&self) -> usize {
+        count_bases(self.segments).saturating_sub(1)
     }
 
     /// Reads records only if `from` is not past the source that contains the horizon.
@@ -181,7 +200,7 @@ impl RecordSources<'_> {
                 let memtable_ends = self.memtables.iter().map(|table| table.get_output_range().end);
                 let index =
                     segment_ends.chain(memtable_ends).take_while(|end| *end <= sequence).count();
-                (Stream::Outputs, index, 0, sequence)
+                (Stream::Outputs, index.max(self.get_last_base_index()), 0, sequence)
             }
         };
         let end_index = self.count_sources().min(index + 1);
@@ -240,7 +259,7 @@ impl RecordSources<'_> {
             result.is_ok()
         };
         let index = self.segments.partition_point(|segment| segment.extent.sequence_end <= from);
-        if let Some(segment) = self.segments.get(index) {
+        if let Some(segment) = self.segments.get(index.max(self.get_last_base_index())) {
             if from < segment.extent.first_sequence {
                 return Err(StorageError::Trimmed {
                     requested: from,
@@ -310,7 +329,9 @@ impl RecordSources<'_> {
             }
             count.get() < limit && result == Ok(true)
         };
-        if let Some(base) = self.segments.first().filter(|first| first.stage == Stage::Base) {
+        for base in
+            self.segments[..count_bases(self.segments)].iter().take_while(|_| count.get() == 0)
+        {
             SegmentReader::new(base, self.access)
                 .scan_workload(workload, stream, bound, limit, visit)?;
         }
@@ -353,6 +374,10 @@ impl RecordSources<'_> {
         expected_count: u32,
         visit: &mut Visitor<'_>,
     ) -> Result<bool, StorageError> {
+        let is_base = self.segments.get(index).is_some_and(|segment| segment.stage == Stage::Base);
+        let first_key = if is_base { self.find_first_visible_key(workload, stream)? } else { 0 };
+        let mut visit_kept = |record: &Record<'_>| record.id.key < first_key || visit(record);
+        let visit: &mut Visitor<'_> = &mut visit_kept;
         match self.segments.get(index) {
             // The outputs of a base segment, and its inputs before its snapshot, are those of faults.
             Some(base) if base.stage == Stage::Base && stream == Stream::Outputs => Ok(true),

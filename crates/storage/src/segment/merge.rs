@@ -71,45 +71,91 @@ pub(crate) fn trim_segments(
     segments: &[Segment],
     faults: &OpenFaults,
 ) -> Result<Segment, StorageError> {
-    let last = segments.last().expect("a trim has at least one segment");
+    write_base(segments, 0, faults, &select_kept_records(segments, faults)?)
+}
+
+/// Returns the selection for the keyed streams, and that for the outputs.
+fn select_kept_records(
+    segments: &[Segment],
+    faults: &OpenFaults,
+) -> Result<(Selection, Selection), StorageError> {
     let mut selection = Selection::select_for_trimming(segments)?;
     let output_selection = selection.add_rejections(&faults.list_rejections(segments)?);
-    let first_index = segments[0].extent.first_index;
+    Ok((selection, output_selection))
+}
+
+/// Rewrites `bases[index]` without its trimmed records. Returns `None` if most of it would remain.
+pub(crate) fn compact_base(
+    bases: &[Segment],
+    index: usize,
+    faults: &OpenFaults,
+) -> Result<Option<Segment>, StorageError> {
+    let (selections, base) = (select_kept_records(bases, faults)?, &bases[index]);
+    let mut min_kept_bytes = 0;
+    for stream in KEYED_STREAMS {
+        for cursor in open_cursors(&list_tables(std::slice::from_ref(base), stream)?)? {
+            let is_kept = |entry: &&BlockEntry| {
+                entry.has_single_workload()
+                    && selections
+                        .0
+                        .get_keys(entry.first.workload, stream)
+                        .covers(entry.first.key, entry.last.key)
+            };
+            let handles = cursor.entries.iter().filter(is_kept).map(|entry| entry.handle);
+            min_kept_bytes += handles.map(|handle| handle.get_end() - handle.offset).sum::<u64>();
+        }
+    }
+    let is_useful = 2 * min_kept_bytes < base.file.size_bytes;
+    is_useful.then(|| write_base(&bases[..=index], index, faults, &selections)).transpose()
+}
+
+/// Writes the selected records of the segments of `history` from `start`.
+fn write_base(
+    history: &[Segment],
+    start: usize,
+    faults: &OpenFaults,
+    (selection, output_selection): &(Selection, Selection),
+) -> Result<Segment, StorageError> {
+    let last = history.last().expect("a trim has at least one segment");
+    let first_index = history[start].extent.first_index;
     let extent = Extent { first_index, first_sequence: last.extent.sequence_end, ..last.extent };
-    let directory = last.file.get_directory();
-    SegmentWriter::write_segment(
-        directory,
-        extent,
-        Stage::Base,
-        SegmentTails::All(&read_all_tails(segments)?),
-        |writer| {
-            for stream in KEYED_STREAMS {
-                let (mut cursors, mut previous_tails) = (Vec::new(), Vec::new());
-                for (index, segment) in segments.iter().enumerate() {
-                    let tails = read_all_tails(&segments[..=index])?;
-                    for mut cursor in
-                        open_cursors(&list_tables(std::slice::from_ref(segment), stream)?)?
-                    {
-                        let is_needed = |entry: &_| {
-                            selection.is_block_needed(stream, entry, &previous_tails, &tails)
-                        };
-                        cursor.entries.retain(is_needed);
-                        cursors.push(cursor);
-                    }
-                    previous_tails = tails;
+    let (all_tails, changed_tails);
+    let tails =
+        if start > 0 && history[start..].iter().all(|segment| segment.changed_tails.is_some()) {
+            changed_tails = read_changed_tails(&history[start..])?;
+            SegmentTails::Changed(&changed_tails)
+        } else {
+            all_tails = read_all_tails(history)?;
+            SegmentTails::All(&all_tails)
+        };
+    SegmentWriter::write_segment(last.file.get_directory(), extent, Stage::Base, tails, |writer| {
+        for stream in KEYED_STREAMS {
+            let (mut cursors, mut previous_tails) =
+                (Vec::new(), read_all_tails(&history[..start])?);
+            for (index, segment) in history.iter().enumerate().skip(start) {
+                let tails = read_all_tails(&history[..=index])?;
+                for mut cursor in
+                    open_cursors(&list_tables(std::slice::from_ref(segment), stream)?)?
+                {
+                    let is_needed = |entry: &_| {
+                        selection.is_block_needed(stream, entry, &previous_tails, &tails)
+                    };
+                    cursor.entries.retain(is_needed);
+                    cursors.push(cursor);
                 }
-                merge_tables(writer, stream, cursors, &selection)?;
+                previous_tails = tails;
             }
-            let mut cursors = Vec::new();
-            for segment in segments.chunks(1).take_while(|_| !faults.is_empty()) {
-                for mut cursor in open_cursors(&list_tables(segment, Stream::Outputs)?)? {
-                    cursor.entries.retain(|entry| faults.intersects_block(entry));
-                    cursors.extend((!cursor.entries.is_empty()).then_some(cursor));
-                }
+            merge_tables(writer, stream, cursors, selection)?;
+        }
+        let mut cursors = Vec::new();
+        for segment in history[start..].chunks(1).take_while(|_| !faults.is_empty()) {
+            for mut cursor in open_cursors(&list_tables(segment, Stream::Outputs)?)? {
+                cursor.entries.retain(|entry| faults.intersects_block(entry));
+                cursors.extend((!cursor.entries.is_empty()).then_some(cursor));
             }
-            merge_tables(writer, Stream::Outputs, cursors, &output_selection)
-        },
-    )
+        }
+        merge_tables(writer, Stream::Outputs, cursors, output_selection)
+    })
 }
 
 fn list_tables(

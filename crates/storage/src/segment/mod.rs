@@ -19,7 +19,7 @@ mod writer;
 
 use std::sync::Arc;
 
-pub(crate) use merge::{merge_segments, trim_segments};
+pub(crate) use merge::{compact_base, merge_segments, trim_segments};
 pub use open_faults::FaultDecoder;
 pub(crate) use open_faults::OpenFaults;
 pub(crate) use reader::{Access, SegmentReader};
@@ -74,6 +74,7 @@ pub(crate) enum Stage {
     Archived(ArchivedObject),
     /// The first segment after a trim: what replays and redrives need from before the horizon.
     /// Always local.
+    /// A trim without space leaves several, which can also hold trimmed records that no read returns.
     Base,
 }
 
@@ -97,6 +98,12 @@ impl Segment {
         }
     }
 
+    /// Returns this local segment as a base with the same file.
+    pub fn convert_to_base(&self) -> Self {
+        let extent = Extent { first_sequence: self.extent.sequence_end, ..self.extent };
+        Self { extent, stage: Stage::Base, ..self.clone() }
+    }
+
     pub fn is_archived(&self) -> bool {
         matches!(self.stage, Stage::Archived(_))
     }
@@ -112,6 +119,11 @@ impl Segment {
         let (first, last) = (self.extent.first_index.0, self.extent.last_index.0);
         format!("shard-{group}/{first:016}-{last:016}-{:032x}.segment", self.get_hash())
     }
+}
+
+/// Returns the number of base segments at the start of `segments`.
+pub(crate) fn count_bases(segments: &[Segment]) -> usize {
+    segments.iter().take_while(|segment| segment.stage == Stage::Base).count()
 }
 
 #[derive(Default, Serialize, Deserialize)]

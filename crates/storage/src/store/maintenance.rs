@@ -1,10 +1,10 @@
-//! Starts the jobs that replace files: merges, trims and moves to the archive.
+//! Starts the jobs that replace files: merges and moves to the archive.
 //!
 //! Each `start_*` function returns `None` if it has nothing to start.
 
 use std::{io, sync::Arc, time::Duration};
 
-use tailfold_protocol::{GroupId, machine::JobClass, version::FormatVersion};
+use tailfold_protocol::{GroupId, machine::JobClass};
 
 use super::{
     GroupStore,
@@ -16,8 +16,8 @@ use crate::{
     archive::{ObjectVerifier, archive_segment},
     file::{Directory, StoredFile},
     keys::KeyRun,
-    manifest::{ExpiredObject, Manifest},
-    segment::{OpenFaults, Segment, Stage, merge_segments, trim_segments},
+    manifest::Manifest,
+    segment::{Segment, count_bases, merge_segments},
     workloads::WorkloadRun,
 };
 
@@ -95,41 +95,6 @@ impl GroupStore {
                 }
             }))
         });
-        Some(())
-    }
-
-    pub(super) fn start_trim(&mut self) -> Option<()> {
-        let storage = &self.directory.storage;
-        let deletion_delay = storage.config.archive_deletion_delay;
-        let delete_at = self.times.shard_time.saturating_add(deletion_delay);
-        // A peer can trim a segment as soon as it expires, and then deletes the shared object. So
-        // a trim is deferred only until half of `deletion_delay` after the previous one.
-        let can_defer = storage.archive.is_none()
-            || (self.manifest.expired_objects.last())
-                .is_some_and(|last| delete_at < last.delete_at.saturating_add(deletion_delay / 2));
-        let inputs = policy::select_trim(&self.manifest.segments, &self.times, can_defer)?.to_vec();
-        // Another replica can have archived a segment that this one holds locally.
-        let expired_objects: Vec<_> = (inputs.iter())
-            .filter(|segment| storage.archive.is_some() && segment.stage != Stage::Base)
-            .map(|segment| ExpiredObject { name: segment.get_object_name(), delete_at })
-            .collect();
-        let decoder = self.fault_decoder.filter(|_| self.manifest.version >= FormatVersion::V4);
-        let runs = self.manifest.workload_runs.clone();
-        let is_remote =
-            inputs.iter().any(Segment::is_archived) || runs.iter().any(|run| run.file.is_remote());
-        let job = move || -> Result<Completion, StorageError> {
-            let faults = decoder.map(|decoder| OpenFaults::read_all(&runs, decoder)).transpose()?;
-            let base = trim_segments(&inputs, &faults.unwrap_or_default())?;
-            Ok(Box::new(move |store| {
-                store.replace_segments(&inputs, base, |manifest| {
-                    manifest.expired_objects.extend(expired_objects)
-                });
-            }))
-        };
-        if is_remote {
-            return self.spawn_archive_job(Task::Trim, job);
-        }
-        self.scheduler.spawn_job(Task::Trim, JobClass::Maintenance, job);
         Some(())
     }
 
@@ -220,15 +185,21 @@ impl GroupStore {
         Some(())
     }
 
+    /// Returns the range of `expected` in the manifest, unless one was replaced or has become a base.
+    pub(super) fn find_segments(&self, expected: &[Segment]) -> Option<std::ops::Range<usize>> {
+        let segments = &self.manifest.segments;
+        let range = find_files(segments, expected, |segment| segment.file.id)?;
+        (count_bases(&segments[range.clone()]) == count_bases(expected)).then_some(range)
+    }
+
     /// Does nothing if another job or a transfer has replaced one of `inputs`.
-    fn replace_segments(
+    pub(super) fn replace_segments(
         &mut self,
         inputs: &[Segment],
         output: Segment,
         edit: impl FnOnce(&mut Manifest),
     ) {
-        if let Some(range) = find_files(&self.manifest.segments, inputs, |segment| segment.file.id)
-        {
+        if let Some(range) = self.find_segments(inputs) {
             let get_end =
                 |Segment { extent, .. }: &Segment| (extent.last_index, extent.sequence_end);
             assert_eq!(

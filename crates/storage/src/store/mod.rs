@@ -26,6 +26,7 @@ mod removal;
 mod repair;
 mod scrub;
 mod transfer;
+mod trim;
 
 use std::{collections::VecDeque, path::PathBuf, sync::Arc, time::Duration};
 
@@ -43,13 +44,14 @@ use tailfold_protocol::{
 pub use transfer::{CheckpointExport, CheckpointImport, LoadedImport, PieceId};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
-use self::{flush::SealedMemtable, jobs::Scheduler, scrub::Scrubber};
+use self::{flush::SealedMemtable, jobs::Scheduler, scrub::Scrubber, trim::BaseCompaction};
 use crate::{
     Checkpoint, FaultDecoder,
     file::Directory,
     manifest::{Manifest, Times},
     memtable::Memtable,
     record::{RecordId, Stream, Tails},
+    segment::count_bases,
     tail_table::TailTable,
 };
 
@@ -87,6 +89,7 @@ pub struct GroupStore {
     removal_queue: VecDeque<PathBuf>,
     scheduler: Scheduler,
     scrubber: Scrubber,
+    base_compaction: BaseCompaction,
     /// Whether this replica verifies, and if necessary uploads, a segment that is due for the archive.
     is_uploader: bool,
     fault_decoder: Option<FaultDecoder>,
@@ -233,9 +236,9 @@ impl GroupStore {
 
     /// Returns the oldest retained output sequence.
     pub fn get_first_output_sequence(&self) -> OutputSequence {
-        OutputSequence(
-            self.manifest.segments.first().map_or(0, |segment| segment.extent.first_sequence),
-        )
+        let segments = &self.manifest.segments;
+        let first = segments.get(count_bases(segments).saturating_sub(1));
+        OutputSequence(first.map_or(0, |segment| segment.extent.first_sequence))
     }
 
     /// Returns the first retained output after the segments that were sealed before `horizon_start`.

@@ -128,6 +128,7 @@ impl GroupStore {
             scheduler: Scheduler::new(executor, seed),
             removal_queue: Default::default(),
             scrubber: Scrubber::default(),
+            base_compaction: Default::default(),
             is_uploader: true,
             fault_decoder: None,
         };

@@ -11,7 +11,7 @@ use crate::{
     Storage, StoreConfig,
     keys::KeyRun,
     manifest::Times,
-    segment::{Segment, Stage},
+    segment::{Segment, Stage, count_bases},
     workloads::WorkloadRun,
 };
 
@@ -173,10 +173,12 @@ pub(super) fn select_trim<'a>(
         }
         _ => segment.extent.sealed_at < times.horizon_start,
     };
-    let candidates = segments.iter().take(MAX_TRIMMED_SEGMENT_COUNT).take_while(is_expired);
+    let base_count = count_bases(segments);
+    let max_count = MAX_TRIMMED_SEGMENT_COUNT + base_count.saturating_sub(1);
+    let candidates = segments.iter().take(max_count).take_while(is_expired);
     let prefix =
         &segments[..candidates.take_while(|segment| times.are_outputs_expired(segment)).count()];
-    let (base, expired) = prefix.split_at(usize::from(prefix.first()?.stage == Stage::Base));
+    let (base, expired) = prefix.split_at_checked(base_count)?;
     // Each trim rewrites the base, so it waits until it frees more, or until the oldest record is two
     // windows overdue. That record follows the base, and its segment spans at most one window.
     let sum_bytes =
@@ -185,7 +187,7 @@ pub(super) fn select_trim<'a>(
     let oldest_time = base.iter().map(|base| base.extent.sealed_at.0).fold(window_start, i64::max);
     let is_due = !can_defer
         || sum_bytes(expired) >= TRIM_SIZE_RATIO * sum_bytes(base)
-        || prefix.len() == MAX_TRIMMED_SEGMENT_COUNT
+        || prefix.len() == max_count
         || times.horizon_start.0 - oldest_time >= 2 * window_micros;
     is_due.then_some(prefix)
 }

@@ -8,12 +8,22 @@ use std::{ops::RangeInclusive, sync::Arc};
 use tailfold_protocol::LogIndex;
 
 use super::{CheckpointImport, GroupStore};
-use crate::{file::StoredFile, keys::KeyRun, segment::Segment, workloads::WorkloadRun};
+use crate::{
+    file::StoredFile,
+    keys::KeyRun,
+    segment::{Segment, Stage},
+    workloads::WorkloadRun,
+};
 
 /// An entry of the manifest whose file covers a range of log indexes.
 pub(super) trait RangeFile {
     fn get_file(&self) -> &Arc<StoredFile>;
     fn get_indexes(&self) -> RangeInclusive<LogIndex>;
+
+    /// Returns whether the content of the previous file depends on this one.
+    fn is_bound_to_previous(&self) -> bool {
+        false
+    }
 }
 
 impl RangeFile for Segment {
@@ -23,6 +33,10 @@ impl RangeFile for Segment {
 
     fn get_indexes(&self) -> RangeInclusive<LogIndex> {
         self.extent.first_index..=self.extent.last_index
+    }
+
+    fn is_bound_to_previous(&self) -> bool {
+        self.stage == Stage::Base
     }
 }
 
@@ -133,7 +147,9 @@ pub(super) fn replace_prefix<T: RangeFile + Clone>(
     let count_files =
         |files: &[T], end| files.partition_point(|file| *file.get_indexes().end() <= end);
     let is_boundary = |files: &[T], end| {
-        files.get(count_files(files, end)).is_none_or(|next| *next.get_indexes().start() > end)
+        files
+            .get(count_files(files, end))
+            .is_none_or(|next| *next.get_indexes().start() > end && !next.is_bound_to_previous())
     };
     let ends = list_ranges().map(|range| *range.end()).filter(|&end| {
         (damage_end..=peer_index).contains(&end)

@@ -23,7 +23,7 @@ use crate::{
     fs::WriteMode,
     manifest::Manifest,
     memtable::Memtable,
-    segment::{Segment, Stage},
+    segment::{Segment, count_bases},
     tail_table::TailTable,
 };
 use crate::{file::FileKind, manifest::ReceivedDamage};
@@ -192,15 +192,16 @@ impl CheckpointImport {
     /// Replaces archived segments that `local` has trimmed with its base segment. Their objects can
     /// be deleted already, and the base cannot be rebuilt without them.
     fn keep_local_base(&mut self, local: &Manifest) -> Option<()> {
-        let base = (local.segments.first())
-            .filter(|first| first.stage == Stage::Base && first.file.get_damage().is_none())?;
+        let bases = &local.segments[..count_bases(&local.segments)];
+        let base =
+            bases.last().filter(|_| bases.iter().all(|base| base.file.get_damage().is_none()))?;
         let get_end = |Segment { extent, .. }: &Segment| {
             (extent.last_index, extent.sealed_at, extent.history_bytes)
         };
         let segments = &mut self.manifest.segments;
         let last = segments.iter().position(|segment| get_end(segment) == get_end(base))?;
         segments[..=last].iter().any(Segment::is_archived).then_some(())?;
-        segments.splice(..=last, [base.clone()]);
+        segments.splice(..=last, bases.iter().cloned());
         self.manifest.expired_objects.clone_from(&local.expired_objects);
         Some(())
     }

@@ -3,6 +3,7 @@
 mod archive;
 mod check;
 mod faults;
+mod full_disk;
 mod input_outputs;
 mod model;
 mod replica;

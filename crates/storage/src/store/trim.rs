@@ -1,0 +1,138 @@
+//! Starts the jobs that drop the records before the audit horizon.
+//!
+//! A trim writes one new base before it deletes its inputs. If the disk has no space for that, the
+//! inputs become bases as they are. Each is then compacted by itself, and they are joined once that
+//! has freed space.
+
+use std::{collections::VecDeque, io::ErrorKind};
+
+use tailfold_protocol::{machine::JobClass, version::FormatVersion};
+
+use super::{
+    GroupStore,
+    jobs::{Completion, Task},
+    policy,
+};
+use crate::{
+    StorageError,
+    manifest::ExpiredObject,
+    segment::{OpenFaults, Segment, Stage, compact_base, count_bases, trim_segments},
+};
+
+#[derive(Default)]
+pub(super) struct BaseCompaction {
+    /// The file ids of the bases to compact.
+    queue: VecDeque<u64>,
+    /// Whether no compaction has freed space since the last trim that lacked it.
+    is_join_postponed: bool,
+}
+
+impl GroupStore {
+    pub(super) fn start_trim(&mut self) -> Option<()> {
+        let storage = &self.directory.storage;
+        let deletion_delay = storage.config.archive_deletion_delay;
+        let delete_at = self.times.shard_time.saturating_add(deletion_delay);
+        // A peer can trim a segment as soon as it expires, and then deletes the shared object. So
+        // a trim is deferred only until half of `deletion_delay` after the previous one.
+        let can_defer = storage.archive.is_none()
+            || (self.manifest.expired_objects.last())
+                .is_some_and(|last| delete_at < last.delete_at.saturating_add(deletion_delay / 2));
+        let (segments, compaction) = (&self.manifest.segments, &self.base_compaction);
+        let base_count = count_bases(segments);
+        let should_join =
+            base_count > 1 && compaction.queue.is_empty() && !compaction.is_join_postponed;
+        let Some(inputs) = policy::select_trim(segments, &self.times, can_defer)
+            .or(should_join.then(|| &segments[..base_count]))
+            .map(<[Segment]>::to_vec)
+        else {
+            return self.start_base_compaction();
+        };
+        // Another replica can have archived a segment that this one holds locally.
+        let expired_objects: Vec<_> = (inputs.iter())
+            .filter(|segment| storage.archive.is_some() && segment.stage != Stage::Base)
+            .map(|segment| ExpiredObject { name: segment.get_object_name(), delete_at })
+            .collect();
+        let read_faults = self.prepare_fault_read();
+        let is_remote = inputs.iter().any(Segment::is_archived)
+            || self.manifest.workload_runs.iter().any(|run| run.file.is_remote());
+        // Earlier releases read only one base.
+        let can_convert = !is_remote && self.manifest.version >= FormatVersion::V4;
+        let job = move || -> Result<Completion, StorageError> {
+            match trim_segments(&inputs, &read_faults()?) {
+                Err(StorageError::Io { source, .. })
+                    if can_convert
+                        && matches!(
+                            source.kind(),
+                            ErrorKind::StorageFull | ErrorKind::QuotaExceeded
+                        ) =>
+                {
+                    Ok(Box::new(move |store| store.convert_to_bases(&inputs, expired_objects)))
+                }
+                result => {
+                    let base = result?;
+                    Ok(Box::new(move |store| {
+                        store.replace_segments(&inputs, base, |manifest| {
+                            manifest.expired_objects.extend(expired_objects)
+                        });
+                    }))
+                }
+            }
+        };
+        if is_remote {
+            return self.spawn_archive_job(Task::Trim, job);
+        }
+        self.scheduler.spawn_job(Task::Trim, JobClass::Maintenance, job);
+        Some(())
+    }
+
+    /// Returns a function that reads the open faults of the latest checkpoint.
+    fn prepare_fault_read(&self) -> impl FnOnce() -> Result<OpenFaults, StorageError> + use<> {
+        let decoder = self.fault_decoder.filter(|_| self.manifest.version >= FormatVersion::V4);
+        let runs = self.manifest.workload_runs.clone();
+        move || {
+            decoder
+                .map_or(Ok(OpenFaults::default()), |decoder| OpenFaults::read_all(&runs, decoder))
+        }
+    }
+
+    /// Trims `inputs` in the manifest alone, and queues their compaction.
+    fn convert_to_bases(&mut self, inputs: &[Segment], expired_objects: Vec<ExpiredObject>) {
+        // The partial file is deleted meanwhile.
+        self.scheduler.delay_task(Task::Trim, self.directory.storage.config.retry_delay);
+        let Some(range) = self.find_segments(inputs) else { return };
+        let queue = inputs.iter().map(|segment| segment.file.id).collect();
+        self.base_compaction = BaseCompaction { queue, is_join_postponed: true };
+        self.edit_manifest(|manifest| {
+            manifest.segments.splice(range, inputs.iter().map(Segment::convert_to_base));
+            manifest.expired_objects.extend(expired_objects);
+        });
+    }
+
+    fn start_base_compaction(&mut self) -> Option<()> {
+        let bases = &self.manifest.segments[..count_bases(&self.manifest.segments)];
+        let find_base = |file_id| bases.iter().position(|base| base.file.id == file_id);
+        let queue = &mut self.base_compaction.queue;
+        queue.retain(|file_id| find_base(*file_id).is_some());
+        let file_id = queue.pop_front()?;
+        // After a failure, the other bases come first.
+        queue.push_back(file_id);
+        let (index, bases) = (find_base(file_id)?, bases.to_vec());
+        let read_faults = self.prepare_fault_read();
+        self.scheduler.spawn_job(Task::Trim, JobClass::Maintenance, move || {
+            let compacted = compact_base(&bases, index, &read_faults()?)?;
+            Ok(Box::new(move |store| {
+                let compaction = &mut store.base_compaction;
+                compaction.queue.retain(|other| *other != file_id);
+                if let Some(compacted) = compacted {
+                    compaction.is_join_postponed &=
+                        2 * compacted.file.size_bytes > bases[index].file.size_bytes;
+                    // The selection depends on every base.
+                    if store.find_segments(&bases).is_some() {
+                        store.replace_segments(&bases[index..=index], compacted, |_| ());
+                    }
+                }
+            }))
+        });
+        Some(())
+    }
+}
