@@ -10,5 +10,4 @@
 | A long series of timers | The standby waited for the input behind them | It enters the series when its first timer has committed | `a_standby_follows_a_series_of_timers` |
 | A snapshot was due during another upload, or during a replay | Only the next input took it | It is deferred, and taken once the workload is idle | `a_snapshot_that_waits_for_the_previous_one_needs_no_further_input` |
 
-**What remains.** A snapshot cannot be taken among the timers before one input, because its position has no timer count. If the owner and
-the standby both fail during such a series, it is repeated.
+bug-restart-repeats-timers.md and bug-standby-lags-without-bound.md have two further triggers.

@@ -84,6 +84,7 @@ fn start_agent(runtime: &Runtime, outbox: &mut Outbox, workload_count: u32) -> A
     let mut assignments = FeedBatch::default();
     for workload in (0..workload_count).map(WorkloadIndex) {
         assignments.push(&FeedItem::Assign(Box::new(Assignment {
+            snapshot_offset: Default::default(),
             key: String::new(),
             revision: Default::default(),
             skips: Vec::new(),

@@ -113,9 +113,13 @@ impl Agent {
 
     fn update_readiness(&mut self, now: MonotonicTime) {
         let first_poll_at = *self.first_poll_at.get_or_insert(now);
-        let mut keys = self.shards.values().flat_map(Shard::list_latest_programs);
-        self.is_ready = (!self.shards.is_empty() || first_poll_at + FIRST_LEADER_TIMEOUT <= now)
-            && keys.all(|key| self.host.has_loaded_module(key));
+        let list_shards = || self.shards.values().filter(|shard| shard.has_leader);
+        self.is_ready = (list_shards().next().is_some()
+            || first_poll_at + FIRST_LEADER_TIMEOUT <= now)
+            && list_shards()
+                .flat_map(Shard::list_latest_programs)
+                .all(|key| self.host.has_loaded_module(key));
+        self.shards.values_mut().for_each(|shard| shard.port.is_report_due |= self.is_ready);
         metrics::gauge!("tailfold_agent_ready").set(f64::from(self.is_ready));
     }
 
@@ -325,6 +329,7 @@ impl StateMachine for Agent {
                 if self.stop_deadline.is_some_and(|stop_deadline| stop_deadline <= now) {
                     shard.detach_leader(environment);
                 }
+                shard.port.report.is_starting = !self.is_ready;
                 shard.port.report.is_saturated = !saturated_apps.is_empty();
                 shard.port.report.saturated_apps.clone_from(&saturated_apps);
                 deadline = select_earliest(deadline, shard.poll(environment, budget_ns));

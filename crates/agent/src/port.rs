@@ -145,6 +145,7 @@ impl Port {
             *report = sent;
             report.steps.0.clear();
             report.notices.clear();
+            report.lagging_standbys.clear();
         }
     }
 }

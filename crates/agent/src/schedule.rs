@@ -18,6 +18,8 @@ const MIN_REPLAY_COST_FACTOR: u64 = 2;
 const ESTIMATE_INTERVAL_NS: u64 = 2_000_000;
 /// The time to read one input from a shard's store and deliver it.
 const INPUT_READ_NS: u64 = 500;
+/// A takeover avoids more replay than this where that takes an exception from the schedule.
+pub const LONG_REPLAY_NS: u64 = 2_000_000_000;
 
 #[derive(Default)]
 pub struct SnapshotSchedule {
@@ -64,6 +66,18 @@ impl SnapshotSchedule {
         input_count >= config.min_snapshot_interval_inputs.max(1)
             && (self.replay_ns >= self.threshold_ns
                 || input_count >= config.max_snapshot_interval_inputs)
+    }
+
+    /// Snapshots among timers are rare, because only a restore uses them.
+    #[inline]
+    pub fn is_due_among_timers(&self) -> bool {
+        self.replay_ns >= self.threshold_ns.max(LONG_REPLAY_NS)
+    }
+
+    /// Returns the replay cost between two snapshots.
+    #[inline]
+    pub fn get_threshold_ns(&self) -> u64 {
+        self.threshold_ns
     }
 
     /// Returns whether a restore and the longest replay before the next snapshot are too slow.

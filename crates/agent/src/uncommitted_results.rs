@@ -172,7 +172,6 @@ impl UncommittedResults {
     /// Makes a step end at the current end and declare a snapshot point.
     pub fn mark_snapshot_point(&mut self) {
         if let Some(entry) = self.entries.last_mut() {
-            assert_eq!(entry.position.timer_count, 0, "a snapshot point is between two inputs");
             entry.is_snapshot_point = true;
         }
     }

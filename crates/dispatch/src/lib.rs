@@ -211,8 +211,17 @@ impl Dispatcher {
             }
             AgentMessage::HistoryRequest { workload, from, end, limit_bytes, is_bulk } => {
                 let end = end.min(self.router.get_input_tail(shard.state, workload));
-                let request =
-                    RestoreRequest { connection, workload, from, end, limit_bytes, is_bulk };
+                let accepts_timer_snapshot =
+                    from.is_none() && self.router.offer_timer_snapshot(shard.state, workload);
+                let request = RestoreRequest {
+                    connection,
+                    workload,
+                    from,
+                    end,
+                    limit_bytes,
+                    is_bulk,
+                    accepts_timer_snapshot,
+                };
                 let workload = shard.state.get_workload(workload);
                 self.restore_reader.start_read(context, shard.store, workload, request);
             }
@@ -243,12 +252,20 @@ impl Dispatcher {
         }
         self.detector.extend_successor_timeout(now, link);
         link.channel.saturated_apps = report.saturated_apps;
+        link.channel.is_starting = report.is_starting;
         if is_first || !link.status.is_responsive() {
             self.next_check_at = self.next_check_at.min(now);
         }
         let agent = link.node;
         let get_input_tail = |workload| self.router.get_input_tail(shard.state, workload);
         shard.proposals.push_steps(agent, report.steps, &get_input_tail);
+        for workload in report.lagging_standbys {
+            self.router.update_route(shard.state, workload, |route| {
+                if let Some(feed) = route.find_feed(index).filter(|feed| !feed.role.is_owner) {
+                    feed.is_ready = false;
+                }
+            });
+        }
         for notice in report.notices {
             let channel = &mut self.router.agent_table.get_link_mut(index).channel;
             match notice {
@@ -453,6 +470,13 @@ impl Dispatcher {
     /// Returns the agents that hold a lease.
     pub fn list_agents(&self) -> Vec<NodeId> {
         self.router.agent_table.list_lease_holders()
+    }
+
+    /// Returns those of [`Self::list_agents`] that have yet to load the latest modules.
+    pub fn list_starting_agents(&self) -> Vec<NodeId> {
+        let links = self.router.agent_table.links.iter();
+        let starting = links.filter(|link| link.health.has_lease && link.channel.is_starting);
+        starting.map(|link| link.node).collect()
     }
 
     pub fn get_counters(&self) -> DispatchCounters {

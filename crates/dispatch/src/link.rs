@@ -67,6 +67,7 @@ pub(crate) struct Channel {
     /// The tick of each application's latest `Notice::Busy`.
     pub busy_ticks: std::collections::BTreeMap<AppId, u32>,
     pub is_stopping: bool,
+    pub is_starting: bool,
     pub load: Load,
     pub utilization: Utilization,
 }

@@ -33,6 +33,7 @@ pub(crate) struct RestoreRequest {
     pub end: InputOffset,
     pub limit_bytes: u32,
     pub is_bulk: bool,
+    pub accepts_timer_snapshot: bool,
 }
 
 struct PendingRead {
@@ -84,8 +85,13 @@ impl RestoreReader {
                 skipped_count > snapshots.latest_size_bytes / SNAPSHOT_BYTES_PER_INPUT
             }
         };
-        let next_offset =
-            if needs_snapshot { snapshots.latest_offset } else { request.from.unwrap_or_default() };
+        let snapshot =
+            snapshots.timer_snapshot.as_deref().filter(|_| request.accepts_timer_snapshot).cloned();
+        let next_offset = match &snapshot {
+            Some(snapshot) => snapshot.manifest.position.next_input_offset,
+            None if needs_snapshot => snapshots.latest_offset,
+            None => request.from.unwrap_or_default(),
+        };
         request.end = request.end.min(workload.input_tail);
         let read = PendingRead {
             app: workload.app,
@@ -93,7 +99,7 @@ impl RestoreReader {
             needs_snapshot,
             snapshot_offset: snapshots.latest_offset,
             next_offset,
-            restore_data: Box::default(),
+            restore_data: Box::new(RestoreData { snapshot, ..RestoreData::default() }),
         };
         self.continue_read(context, store, read);
     }

@@ -64,6 +64,8 @@ pub(crate) struct Route {
     /// Whether the next step lacks credit.
     pub is_held: bool,
     pub is_watched: bool,
+    /// The restores that have received a snapshot among timers since the last commit.
+    pub timer_restore_count: u8,
 }
 
 type Plan = ArrayVec<(LinkIndex, AssignmentRole), MAX_FEEDS>;
@@ -112,6 +114,7 @@ impl Feed {
             revision: workload.revision,
             skips: workload.list_skips().to_vec(),
             key: workload.key.to_string(),
+            snapshot_offset: workload.snapshots.latest_offset,
         };
         self.push_item(
             agent_table,

@@ -23,6 +23,10 @@ use crate::{
 /// The resolution of progress times.
 pub(crate) const TICK_INTERVAL: Duration = Duration::from_millis(250);
 
+/// The chunks of a snapshot among timers can be trimmed or archived, so after this many restores
+/// without a commit, agents receive the ordinary snapshot.
+const MAX_TIMER_RESTORE_COUNT: u8 = 8;
+
 pub(crate) fn to_tick(now: MonotonicTime) -> u32 {
     (now.0 / TICK_INTERVAL.as_micros() as u64) as u32
 }
@@ -137,6 +141,7 @@ impl Router {
         let is_committed = verdict == StepVerdict::Committed;
         self.update_backlog(index, workload, is_committed, |route| {
             route.is_woken &= !is_committed;
+            route.timer_restore_count *= u8::from(!is_committed);
             if is_committed && route.message_count > 0 && workload.has_waiting_inputs() {
                 // While other inputs wait, each that branches counts as one of those.
                 let other_count = step.count_branching_transactions() as u32;
@@ -156,7 +161,8 @@ impl Router {
                     )
                 }
                 (true, false) => {
-                    let is_snapshot_point = step.is_snapshot_point;
+                    // The owner takes the snapshots among timers.
+                    let is_snapshot_point = step.is_snapshot_point && position.timer_count == 0;
                     let item = FeedItem::Progress { workload: index, position, is_snapshot_point };
                     (item, Urgency::Piggyback)
                 }
@@ -221,6 +227,19 @@ impl Router {
         let routed_tail = self.routes.get(index).map(|route| route.routed_tail);
         let applied_tail = state.get_workload(index).map(|workload| workload.input_tail);
         routed_tail.max(applied_tail).unwrap_or_default()
+    }
+
+    /// Returns whether the next restore uses a snapshot among timers, and counts it if so.
+    pub fn offer_timer_snapshot(&mut self, state: &ShardState, index: WorkloadIndex) -> bool {
+        if state
+            .get_workload(index)
+            .is_none_or(|workload| workload.snapshots.timer_snapshot.is_none())
+        {
+            return false;
+        }
+        let count = &mut self.routes.get_or_default(index).timer_restore_count;
+        *count = count.saturating_add(1);
+        *count <= MAX_TIMER_RESTORE_COUNT
     }
 
     /// Assigns the workload if it is dormant, and returns a responsive owner, preferably a ready one.

@@ -148,6 +148,9 @@ pub struct Assignment {
     pub skips: Vec<Skip>,
     #[serde(default, with = "crate::version::since_v2")]
     pub key: String,
+    /// The offset of the latest snapshot.
+    #[serde(default, with = "crate::version::since_v4")]
+    pub snapshot_offset: InputOffset,
 }
 
 /// The start of what an agent needs to reach a workload's input tail.
@@ -173,6 +176,12 @@ pub struct Report {
     /// The applications that `is_saturated` applies to.
     #[serde(default, with = "crate::version::since_v2")]
     pub saturated_apps: Vec<AppId>,
+    /// The standbys that have fallen too far behind to take snapshots, until their next [`Notice::Ready`].
+    #[serde(default, with = "crate::version::since_v4")]
+    pub lagging_standbys: Vec<WorkloadIndex>,
+    /// Whether the agent has yet to load the modules that were the latest at its start.
+    #[serde(default, with = "crate::version::since_v4")]
+    pub is_starting: bool,
 }
 
 /// An event that an agent reports to a leader.

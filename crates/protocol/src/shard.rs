@@ -350,6 +350,9 @@ pub struct ShardStatus {
     /// Present while the pause in which a restored cluster starts lasts in this shard.
     #[serde(default, with = "crate::version::since_v3")]
     pub restore_pause: Option<crate::restore_pause::RestoreStatus>,
+    /// Those of `agents` that have yet to load the modules that were the latest at their start.
+    #[serde(default, with = "crate::version::since_v4")]
+    pub starting_agents: Vec<NodeId>,
 }
 
 /// The length of [`ShardStatus::latency_counts`].

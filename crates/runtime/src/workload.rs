@@ -337,7 +337,6 @@ impl Workload {
     /// Starts a copy-on-write capture of the current position and resets the replay cost. Inputs
     /// may be applied during the capture. Replaces a capture in progress.
     pub fn begin_snapshot(&mut self) {
-        assert_eq!(self.position.timer_count, 0, "a snapshot is taken between two inputs");
         self.replay_cost = ReplayCost::default();
         self.capture =
             Some(Box::new(Capture::new(&self.instance, self.position, self.timers.clone())));

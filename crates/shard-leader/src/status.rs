@@ -108,6 +108,7 @@ impl Describer<'_, '_> {
                 .time
                 .duration_since(oldest_snapshot_at.unwrap_or(state.time)),
             agents: self.dispatcher.list_agents(),
+            starting_agents: self.dispatcher.list_starting_agents(),
             hedge_count: self.dispatcher.get_counters().hedge_count,
             move_count: self.dispatcher.get_counters().move_count,
             degradations: self.dispatcher.list_degradations(),

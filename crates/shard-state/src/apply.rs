@@ -540,12 +540,23 @@ impl ShardState {
         let Some(workload) = self.workloads.get_mut(index) else { return };
         match part {
             SnapshotPart::Chunk(chunk) => {
-                store.append_chunk(index, workload.add_chunk(&chunk, self.time), &chunk);
+                store.append_chunk(
+                    index,
+                    workload.add_chunk(&chunk, self.time, self.active_version),
+                    &chunk,
+                );
                 observer.handle_chunk(agent, workload, chunk.len());
             }
             SnapshotPart::Manifest(manifest) => {
-                let record = workload.accept_snapshot(manifest, self.time, self.horizon_start);
-                let verdict = record.map(|record| store.append_snapshot(index, &record));
+                let record = workload.accept_snapshot(
+                    manifest,
+                    self.time,
+                    self.horizon_start,
+                    self.active_version,
+                );
+                let verdict = record.map(|record| {
+                    record.iter().for_each(|record| store.append_snapshot(index, record))
+                });
                 observer.handle_snapshot(agent, index, verdict, workload);
             }
         }

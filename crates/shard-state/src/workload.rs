@@ -32,6 +32,9 @@ use crate::{
 
 /// Bounds the chunks of abandoned uploads. At the largest chunk size it allows 4 GiB.
 const MAX_PENDING_CHUNKS: usize = 16_384;
+/// From format version 4, this many of the latest chunks always remain. Three agents can upload a
+/// state of the largest size at once.
+const RETAINED_CHUNK_COUNT: usize = 2 * MAX_PENDING_CHUNKS;
 
 /// What every replica knows about one workload.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -73,6 +76,10 @@ pub struct SnapshotState {
     pub(crate) chunk_tail: ChunkOffset,
     /// Chunks stored since the latest snapshot.
     pub(crate) pending_chunks: BTreeMap<Digest, PendingChunk>,
+    /// A later snapshot among the timers that precede an input. It is not in the store, which does not
+    /// retain its chunks for it, and only shortens an agent's restore.
+    #[serde(default, with = "tailfold_protocol::version::since_v4")]
+    pub timer_snapshot: Option<Box<SnapshotRecord>>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
@@ -273,31 +280,46 @@ impl Workload {
         }
     }
 
-    pub(crate) fn add_chunk(&mut self, chunk: &[u8], time: Timestamp) -> ChunkOffset {
+    pub(crate) fn add_chunk(
+        &mut self,
+        chunk: &[u8],
+        time: Timestamp,
+        version: FormatVersion,
+    ) -> ChunkOffset {
         let snapshots = &mut self.snapshots;
-        if snapshots.pending_chunks.len() == MAX_PENDING_CHUNKS {
+        let (offset, pending_count) = (snapshots.chunk_tail, snapshots.pending_chunks.len());
+        if version < FormatVersion::V4 && pending_count == MAX_PENDING_CHUNKS {
             snapshots.pending_chunks.clear();
+        } else if pending_count == RETAINED_CHUNK_COUNT + MAX_PENDING_CHUNKS {
+            let retained_count = RETAINED_CHUNK_COUNT as u64;
+            snapshots.pending_chunks.retain(|_, chunk| chunk.offset + retained_count >= offset);
         }
-        let offset = snapshots.chunk_tail;
         snapshots.chunk_tail = offset + 1;
         let pending = PendingChunk { offset, size_bytes: chunk.len() as u64, stored_at: time };
         snapshots.pending_chunks.insert(Digest::from_content(chunk), pending);
         offset
     }
 
-    /// Accepts `manifest` if it describes a committed position and all its chunks are stored.
+    /// Accepts `manifest` if it describes a committed position and all its chunks are stored. Returns
+    /// the record for the store, unless the position is among timers.
     pub(crate) fn accept_snapshot(
         &mut self,
         manifest: SnapshotManifest,
         time: Timestamp,
         horizon_start: Timestamp,
-    ) -> Result<SnapshotRecord, SnapshotRefusal> {
-        let position = manifest.position;
-        if position.next_input_offset <= self.snapshots.latest_offset {
+        version: FormatVersion,
+    ) -> Result<Option<SnapshotRecord>, SnapshotRefusal> {
+        let (position, point) = (manifest.position, manifest.position.get_point());
+        let is_among_timers = position.timer_count > 0;
+        let has_later_timer_snapshot = (self.snapshots.timer_snapshot.as_ref())
+            .is_some_and(|snapshot| snapshot.manifest.position.get_point() >= point);
+        if point <= self.snapshots.latest_offset.into()
+            || (is_among_timers && has_later_timer_snapshot)
+        {
             return Err(SnapshotRefusal::Superseded);
         }
         let is_known = position == self.position || self.snapshots.points.contains(&position);
-        if !is_known || position.timer_count > 0 {
+        if !is_known || (is_among_timers && version < FormatVersion::V4) {
             return Err(SnapshotRefusal::UnknownPosition);
         }
         if manifest.running_deployment != self.find_running_deployment(position.deployment) {
@@ -311,17 +333,61 @@ impl Workload {
             .collect::<Option<_>>()
             .filter(|chunks: &Vec<_>| !chunks.is_empty())
             .ok_or(SnapshotRefusal::MissingChunk)?;
-        snapshots.latest_offset = position.next_input_offset;
-        snapshots.latest_size_bytes = chunks.iter().map(|chunk| chunk.size_bytes).sum();
-        snapshots.latest_at = time;
-        snapshots.points.retain(|point| point.next_input_offset > position.next_input_offset);
-        snapshots.points.shrink_to(4 * snapshots.points.len().max(1));
-        snapshots.pending_chunks = BTreeMap::new();
-        Ok(SnapshotRecord {
+        let record = SnapshotRecord {
             manifest,
             chunk_offsets: chunks.iter().map(|chunk| chunk.offset).collect(),
-            size_bytes: snapshots.latest_size_bytes,
+            size_bytes: chunks.iter().map(|chunk| chunk.size_bytes).sum(),
             committed_at: time,
-        })
+        };
+        snapshots.pending_chunks = BTreeMap::new();
+        if is_among_timers {
+            snapshots.timer_snapshot = Some(Box::new(record));
+            return Ok(None);
+        }
+        snapshots.timer_snapshot.take_if(|_| !has_later_timer_snapshot);
+        snapshots.latest_offset = position.next_input_offset;
+        snapshots.latest_size_bytes = record.size_bytes;
+        snapshots.latest_at = time;
+        snapshots.points.retain(|later| match version >= FormatVersion::V4 {
+            true => later.get_point() > point,
+            false => later.next_input_offset > position.next_input_offset,
+        });
+        snapshots.points.shrink_to(4 * snapshots.points.len().max(1));
+        Ok(Some(record))
+    }
+}
+
+#[cfg(test)]
+mod chunk_tests {
+    use super::*;
+
+    #[test]
+    fn accepts_one_of_two_concurrent_uploads_of_the_largest_state_from_version_4() {
+        const CHUNK_COUNT: u32 = 9400;
+        let missing = Err(SnapshotRefusal::MissingChunk);
+        for (version, expected) in [(FormatVersion::V3, missing), (FormatVersion::V4, Ok(()))] {
+            let (deployment, time) = (Deployment::default(), Timestamp(1));
+            let mut workload = Workload::new(AppId(0), "key", &deployment, time);
+            workload.position.next_input_offset = InputOffset(1);
+            let to_chunk = |upload: u32, index: u32| [upload, index].map(u32::to_le_bytes).concat();
+            // The chunks of abandoned uploads precede them.
+            let abandoned = (0..40_000).map(|index| to_chunk(2, index));
+            let concurrent =
+                (0..CHUNK_COUNT).flat_map(|index| [to_chunk(0, index), to_chunk(1, index)]);
+            for chunk in abandoned.chain(concurrent) {
+                workload.add_chunk(&chunk, time, version);
+            }
+            assert!(workload.snapshots.pending_chunks.len() < 50_000);
+            let manifest = SnapshotManifest {
+                position: workload.position,
+                running_deployment: deployment.id,
+                state_digest: Digest::default(),
+                chunk_hashes: (0..CHUNK_COUNT)
+                    .map(|index| Digest::from_content(&to_chunk(0, index)))
+                    .collect(),
+            };
+            let result = workload.accept_snapshot(manifest, time, Timestamp(0), version);
+            assert_eq!(result.map(drop), expected, "{version:?}");
+        }
     }
 }

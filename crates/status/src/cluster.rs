@@ -19,7 +19,10 @@ use super::{
     },
     backup::{count_remote_files, diagnose_absence, diagnose_unknown_age},
     degradation::{diagnose_degradation, find_degradations},
-    diagnosis::{diagnose_agents, diagnose_cluster, diagnose_gateway, list_replicas},
+    diagnosis::{
+        diagnose_agents, diagnose_cluster, diagnose_gateway, diagnose_starting_agents,
+        list_replicas,
+    },
     throttles::{ThrottleReport, describe_throttles},
     waits::{WaitReport, describe_waits, list_wait_problems},
 };
@@ -172,6 +175,7 @@ impl ClusterReport {
         let mut agents = describe_agents(&status);
         let mut problems = diagnose_cluster(&status, time);
         problems.extend(diagnose_agents(&status, &agents));
+        problems.extend(diagnose_starting_agents(&status));
         problems.extend(gateways.iter().filter_map(diagnose_gateway));
         problems.extend(crate::gateways::diagnose_unready_gateways(&status, &mut gateways));
         let applications = describe_applications(&status);

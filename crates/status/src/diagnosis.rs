@@ -227,6 +227,18 @@ pub(super) fn diagnose_agents(status: &ClusterStatus, agents: &[AgentReport]) ->
     })
 }
 
+/// Stopping another agent meanwhile could leave none that runs a module.
+pub(super) fn diagnose_starting_agents(status: &ClusterStatus) -> Option<Problem> {
+    let starting = status.shards.iter().flatten().flat_map(|shard| shard.starting_agents.clone());
+    let starting = Vec::from_iter(std::collections::BTreeSet::from_iter(starting));
+    (!starting.is_empty()).then(|| {
+        Problem::new(
+            format!("The latest modules are not yet loaded on {}.", format_list(&starting)),
+            "Wait for their compilation before you stop another agent. If this persists, read the agents' logs.",
+        )
+    })
+}
+
 pub(super) fn diagnose_gateway(gateway: &GatewayReport) -> Option<Problem> {
     let GatewayReport { id, address, state: NodeState::Unreachable, error: Some(error), .. } =
         gateway

@@ -96,7 +96,7 @@ fn handle_item(scope: &mut Scope<'_>, slots: &mut Slots, queues: &mut Queues, it
         }
         FeedItem::Progress { workload, position, is_snapshot_point } => {
             let Some(slot) = slots.find_slot(workload) else { return };
-            slot.handle_progress(scope.now, position, is_snapshot_point);
+            slot.handle_progress(scope, position, is_snapshot_point);
             slot
         }
         FeedItem::Assign(assignment) => {

@@ -99,6 +99,7 @@ impl Slot {
         if scope.now < self.retry_at {
             return WakeCondition::Retry;
         }
+        self.discard_outdated_instance(scope);
         let condition = self
             .restore_instance(scope)
             .min(self.answer_queries(scope))
@@ -132,7 +133,7 @@ impl Slot {
         }
     }
 
-    /// A standby stays at the committed position, so that it can stop at a snapshot point. None is
+    /// A standby stays at the committed position, so that it can stop at a snapshot point. It has none
     /// among timers, so it enters a series of them as soon as the first has committed.
     fn get_fold_limit(&self) -> InputOffset {
         let committed_end = self.committed.offset + u64::from(self.committed.timer_count > 0);
@@ -268,6 +269,9 @@ impl Slot {
         match result {
             Ok(cost) => {
                 scope.host.input_count += cost.input_count;
+                if cost.transaction_count > 1 || cost.total_ns >= JOB_OVERHEAD_NS {
+                    self.snapshot.input_ns = cost.total_ns / cost.transaction_count.max(1);
+                }
                 self.is_worth_job = cost.max_input_ns >= JOB_OVERHEAD_NS;
                 self.record_utilization(scope, &cost);
                 // An input that takes long has a thread of its own, so a move would gain nothing.

@@ -239,6 +239,7 @@ impl Slot {
         (self.is_ready_notice_due, self.has_requested_standby, self.is_awaiting_verdicts) =
             (true, false, false);
         self.snapshot.targets = Vec::new();
+        self.snapshot.stored_offset = assignment.snapshot_offset;
         self.record_position(assignment.position);
     }
 
@@ -330,7 +331,7 @@ impl Slot {
 
     pub fn handle_progress(
         &mut self,
-        now: MonotonicTime,
+        scope: &mut Scope<'_>,
         position: Position,
         is_snapshot_point: bool,
     ) {
@@ -339,8 +340,9 @@ impl Slot {
         {
             let targets = &mut self.snapshot.targets;
             snapshot_points::push_point(targets, position, snapshot_points::STANDBY_CAPACITY);
+            self.report_standby_lag(scope);
         }
-        self.used_at = now;
+        self.used_at = scope.now;
         self.record_position(position);
     }
 

@@ -5,15 +5,19 @@
 //!
 //! The shard accepts a position that no step declares only while it is the workload's position. A
 //! snapshot that missed its point therefore waits for the next one, or until the workload is idle.
+//!
+//! In a long series of timers before one input, the owner takes snapshots that only restores use.
 
-use tailfold_protocol::{InputOffset, agent::Notice, machine::JobClass, step::Position};
+use tailfold_protocol::{
+    InputOffset, agent::Notice, machine::JobClass, step::Position, version::FormatVersion,
+};
 use tailfold_runtime::{CapturedSnapshot, EncodedSnapshot};
 
 use super::{InstanceState, Slot, WakeCondition};
 use crate::{
     host::{Completion, JobResult},
     instance::WorkloadInstance,
-    schedule::SnapshotSchedule,
+    schedule::{LONG_REPLAY_NS, SnapshotSchedule},
     shard::Scope,
     uploader::estimate_upload_duration,
 };
@@ -27,6 +31,8 @@ const ENCODING_NS_PER_BYTE: u64 = 6;
 const MAX_INLINE_ENCODE_BYTES: usize = 256 << 10;
 /// A deferred snapshot needs no snapshot point after an idle time of this many uploads.
 const IDLE_UPLOAD_COUNT: u32 = 4;
+/// A standby that keeps up can have this many snapshot points ahead of it.
+const MAX_STANDBY_TARGET_COUNT: usize = 2;
 
 #[derive(Default)]
 pub(super) struct SnapshotState {
@@ -39,6 +45,12 @@ pub(super) struct SnapshotState {
     /// Waits for the commit of its position.
     pub captured: Option<Box<CapturedSnapshot>>,
     is_encoding: bool,
+    /// The offset of the shard's latest snapshot at the assignment.
+    pub stored_offset: InputOffset,
+    /// The average fold time of an input in the last fold of several inputs or of an expensive one.
+    pub input_ns: u64,
+    /// The schedule's threshold, for the time in which a job has the instance.
+    interval_ns: u64,
     /// The offset of the last capture, if no step declares it and no input has followed it.
     undeclared_offset: Option<InputOffset>,
 }
@@ -59,6 +71,28 @@ impl Slot {
             || matches!(&self.instance, InstanceState::Present(instance) if instance.is_capturing)
     }
 
+    /// Leaves the snapshots to the owner once this standby is far behind.
+    pub(super) fn report_standby_lag(&mut self, scope: &mut Scope<'_>) {
+        let SnapshotState { targets, input_ns, interval_ns, .. } = &self.snapshot;
+        let interval_count = targets.len().saturating_sub(MAX_STANDBY_TARGET_COUNT) as u64;
+        if interval_count * input_ns.max(interval_ns) >= LONG_REPLAY_NS {
+            scope.port.report.lagging_standbys.push(self.index);
+            scope.port.is_report_due = true;
+        }
+    }
+
+    /// Discards a new owner's instance if a restore is much faster than its replay.
+    pub(super) fn discard_outdated_instance(&mut self, scope: &mut Scope<'_>) {
+        let InstanceState::Present(instance) = &self.instance else { return };
+        let SnapshotState { stored_offset, input_ns, interval_ns, .. } = self.snapshot;
+        let replay_ns =
+            stored_offset.0.saturating_sub(instance.get_offset().0).saturating_mul(input_ns);
+        if self.is_owner() && replay_ns >= LONG_REPLAY_NS + interval_ns {
+            self.snapshot.stored_offset = InputOffset(0);
+            self.evict(scope);
+        }
+    }
+
     /// Declares a snapshot point or begins a capture if one is due at the instance's position.
     #[inline]
     pub(super) fn plan_snapshot(&mut self, scope: &mut Scope<'_>) {
@@ -70,6 +104,8 @@ impl Slot {
         let point = instance.get_point();
         let seed = scope.host.seed ^ u64::from(self.index.0);
         instance.schedule.update_threshold(seed, || instance.workload.estimate_snapshot_duration());
+        state.interval_ns = instance.schedule.get_threshold_ns();
+        let is_among_timers = point.timer_count > 0;
         let is_current = point == self.committed && offset == self.input_tail;
         let is_busy = instance.is_capturing || state.captured.is_some() || state.is_encoding;
         // The shard refuses the snapshot that this input has overtaken.
@@ -90,7 +126,12 @@ impl Slot {
             state.is_deferred |= instance.schedule.is_due(config, offset);
             let is_due = (state.is_requested && (is_unsent || is_current))
                 || (state.is_deferred && (is_unsent || has_been_idle()));
-            (is_due, is_unsent)
+            let is_due_among_timers = || {
+                is_unsent
+                    && instance.schedule.is_due_among_timers()
+                    && scope.network.get_wire_version(scope.port.main) >= FormatVersion::V4
+            };
+            (if is_among_timers { is_due_among_timers() } else { is_due }, is_unsent)
         } else {
             state.is_requested = false;
             let reached_count =
@@ -100,11 +141,14 @@ impl Slot {
             state.is_deferred = role.takes_snapshots && (state.is_deferred || reached_count > 0);
             (is_at_target || (state.is_deferred && has_been_idle()), is_at_target)
         };
-        if !is_due || point.timer_count > 0 {
+        if !is_due || (is_among_timers && !role.is_owner) {
             return;
         }
         // A standby cannot capture a position that no step declares.
-        if role.takes_snapshots || (role.is_owner && offset == self.committed.offset) {
+        if role.takes_snapshots
+            || is_among_timers
+            || (role.is_owner && offset == self.committed.offset)
+        {
             if is_busy || !scope.uploader.has_capacity(self.app, is_small(instance)) {
                 return;
             }
@@ -114,7 +158,8 @@ impl Slot {
         }
         instance.results.mark_snapshot_point();
         instance.schedule = SnapshotSchedule::new(offset);
-        (state.is_requested, state.is_deferred) = (false, false);
+        // An ordinary snapshot follows the series.
+        (state.is_requested, state.is_deferred) = (false, is_among_timers);
     }
 
     /// Continues a capture, and encodes it once its position is committed and verified.
@@ -138,7 +183,7 @@ impl Slot {
             false => WakeCondition::Event,
         };
         let is_committed = |captured: &mut Box<CapturedSnapshot>| {
-            captured.get_position().next_input_offset <= self.committed.offset
+            captured.get_position().get_point() <= self.committed
         };
         let Some(captured) = self.snapshot.captured.take_if(is_committed) else {
             return condition;
@@ -166,7 +211,6 @@ impl Slot {
 
     pub(super) fn upload_snapshot(&mut self, scope: &mut Scope<'_>, snapshot: EncodedSnapshot) {
         self.snapshot.is_encoding = false;
-        assert_eq!(snapshot.manifest.position.timer_count, 0, "the snapshot is among timers");
         scope.host.metrics.snapshots.increment(1);
         scope.uploader.push_snapshot(self.app, self.index, snapshot);
     }

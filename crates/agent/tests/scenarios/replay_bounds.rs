@@ -1,5 +1,7 @@
 //! A takeover repeats little work, whether inputs, migrations or timers caused it.
 
+use std::time::Duration;
+
 use tailfold_agent::AgentConfig;
 use tailfold_dispatch::{DispatchConfig, TakeoverPolicy};
 use tailfold_protocol::{
@@ -24,6 +26,13 @@ const TIMER_GUEST: &str = r#"(module
   (func (export "handle_timer") (param i64 i64 i64) (local $count i32)
     (loop $work
       (br_if $work (i32.ne (local.tee $count (i32.add (local.get $count) (i32.const 1))) (i32.const 70000))))))"#;
+/// Each input costs the gas of 10 ms, and little time.
+const SLOW_GUEST: &str = r#"(module (memory (export "memory") 1)
+  (func (export "apply") (param i32 i64 i64) (local $count i32)
+    (loop $work
+      (drop (i32.const 0)) (drop (i32.const 0)) (drop (i32.const 0)) (drop (i32.const 0))
+      (drop (i32.const 0)) (drop (i32.const 0)) (drop (i32.const 0)) (drop (i32.const 0))
+      (br_if $work (i32.ne (local.tee $count (i32.add (local.get $count) (i32.const 1))) (i32.const 2000000))))))"#;
 
 fn start_with_standbys() -> Cluster {
     let takeover_policy = TakeoverPolicy::StandbysForAll;
@@ -133,4 +142,76 @@ fn snapshots_advance_under_a_steady_load_that_fills_the_uploader() {
         snapshot_offsets.extend((index >= 200).then_some(info.snapshot_offset));
     }
     assert!(snapshot_offsets.len() >= 8, "{snapshot_offsets:?}");
+}
+
+/// Restarts the only agent late in a series of timers that costs 6 s, and returns the time until the
+/// next commit. Each round runs one job, so 200 ms stand for 2 s of folding.
+fn measure_restart_among_timers(prepare_restart: impl FnOnce(&mut Cluster)) -> Duration {
+    let mut cluster = Cluster::start(1, DispatchConfig::default(), AgentConfig::default());
+    let limits = GuestLimits { sandbox_version: FormatVersion::V3, ..GuestLimits::default() };
+    let guest = TIMER_GUEST.replace("70000", "2000000");
+    cluster.propose_module(NEIGHBOR_APP, DeploymentId(1), &guest, limits);
+    cluster.append_inputs([("neighbor".into(), InputKind::Plain)]);
+    cluster.run_idle(900);
+    while cluster.describe_workload("neighbor").position.timer_count < 1400 {}
+    cluster.kill_agent(to_agent(0));
+    cluster.run_idle(10);
+    prepare_restart(&mut cluster);
+    let position = cluster.describe_workload("neighbor").position;
+    cluster.start_agent(to_agent(0));
+    cluster.wait_until(|cluster| cluster.agents[&to_agent(0)].machine.is_ready());
+    let start = cluster.now.monotonic;
+    let mut duration = Duration::ZERO;
+    while let info = cluster.describe_workload("neighbor")
+        && info.snapshot_offset.0 < 2
+    {
+        assert!(cluster.now.monotonic < start + Duration::from_secs(15), "{info:?}");
+        if info.position == position {
+            duration = cluster.now.monotonic.duration_since(start);
+        }
+    }
+    duration
+}
+
+#[test]
+fn a_restart_repeats_only_the_end_of_a_long_series_of_timers() {
+    let duration = measure_restart_among_timers(|cluster| cluster.change_leader());
+    assert!(duration.as_millis() < 220, "{duration:?}");
+}
+
+#[test]
+fn repeated_restores_without_a_commit_fall_back_to_the_ordinary_snapshot() {
+    let duration = measure_restart_among_timers(|cluster| {
+        for _ in 0..8 {
+            cluster.start_agent(to_agent(0));
+            cluster.get_agent(to_agent(0)).are_jobs_paused = true;
+            cluster.run_idle(1100);
+            cluster.kill_agent(to_agent(0));
+        }
+    });
+    assert!(duration.as_millis() > 300, "{duration:?}");
+}
+
+#[test]
+fn a_standby_that_falls_behind_delays_neither_snapshots_nor_a_takeover() {
+    let mut cluster = start_with_standbys();
+    let limits = GuestLimits { sandbox_version: FormatVersion::V3, ..GuestLimits::default() };
+    cluster.propose_module(NEIGHBOR_APP, DeploymentId(1), SLOW_GUEST, limits);
+    let append_input = |cluster: &mut Cluster| {
+        cluster.append_inputs([("neighbor".into(), InputKind::Plain)]);
+        cluster.run_idle(5);
+        cluster.describe_workload("neighbor")
+    };
+    (0..10).for_each(|_| drop(append_input(&mut cluster)));
+    let standby = cluster.describe_workload("neighbor").standby.unwrap();
+    cluster.get_agent(standby).are_jobs_paused = true;
+    let info = (0..400).map(|_| append_input(&mut cluster)).last().unwrap();
+    assert!(info.snapshot_offset + 10 > info.input_tail, "{info:?}");
+
+    cluster.kill_agent(info.owner.unwrap());
+    cluster.get_agent(standby).are_jobs_paused = false;
+    append_input(&mut cluster);
+    cluster.run_idle(50);
+    let info = cluster.describe_workload("neighbor");
+    assert_eq!(info.position.next_input_offset, info.input_tail);
 }

@@ -42,8 +42,10 @@ fn a_restarted_agent_is_ready_once_it_has_compiled_the_latest_modules() {
         cluster.run_idle(1);
         assert!(!cluster.get_agent(agent).machine.is_ready());
     }
+    assert_eq!(cluster.get_status().starting_agents, [agent]);
     cluster.get_agent(agent).are_jobs_paused = false;
     cluster.run_idle(5);
+    assert_eq!(cluster.get_status().starting_agents, []);
     assert!(cluster.get_agent(agent).machine.is_ready());
 
     cluster.get_agent(agent).are_jobs_paused = true;
