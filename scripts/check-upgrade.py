@@ -30,6 +30,11 @@ NODES = [*LOG_NODES, "agent-0", "agent-1", "agent-2", "gateway-0"]
 PAYMENT_COUNT = 300
 TIMEOUT_S = 90
 NEW_VERSION = 4
+# Each input sets a timer that is due at once, and whose handler traps.
+TIMER_MODULE = """(module (import "tailfold" "set_timer" (func $set_timer (param i64 i64)))
+  (memory (export "memory") 1)
+  (func (export "apply") (param i32 i64 i64) (call $set_timer (i64.const 1) (local.get 2)))
+  (func (export "handle_timer") (param i64 i64 i64) unreachable))"""
 RECORDED_COMMANDS = [
     f"read {APP} {KEY} --limit {PAYMENT_COUNT}",
     f"read {APP} {KEY} --limit {PAYMENT_COUNT} --inputs",
@@ -204,6 +209,8 @@ def upgrade_to_release_0_2(cluster: Cluster, old: Path, new: Path) -> None:
     check_fields("status", cluster.fetch_status(), {"format_version": {"active": 1}})
     cluster.replace_binary("agent-2", old)
     cluster.wait_for_version_field("active", 2)
+    (cluster.directory / "timers.wat").write_text(TIMER_MODULE)
+    cluster.run_command(new, "deploy allowance timers.wat --allow-state-change")
 
 
 def upgrade_to_release_0_3(cluster: Cluster, binary: Path) -> None:
@@ -252,6 +259,14 @@ def check_old_nodes_are_refused(cluster: Cluster, old: Path, new: Path) -> None:
     for node in ["log-2", "agent-0", "gateway-0"]:
         cluster.start_node(node, new)
     cluster.wait_until_healthy()
+
+
+def check_skip_by_release_0_2(cluster: Cluster, old: Path, new: Path) -> None:
+    cluster.run_command(new, "deploy timers timers.wat --on-trap pause")
+    cluster.run_command(new, f"append timers {KEY} --data 1")
+    wait_until("the timer pauses its workload", lambda: cluster.fetch_status()["paused_workloads"])
+    cluster.run_command(old, f"resume timers {KEY} --skip-input")
+    wait_until("the timer is skipped", lambda: cluster.run_command(new, f"read timers {KEY}"))
 
 
 def check_upgrade(cluster: Cluster, releases: list[Path], new: Path) -> None:
@@ -310,6 +325,7 @@ def check_upgrade(cluster: Cluster, releases: list[Path], new: Path) -> None:
 
     print("starting old nodes after the activation", flush=True)
     check_old_nodes_are_refused(cluster, old, new)
+    check_skip_by_release_0_2(cluster, releases[1], new)
 
 
 def main() -> None:

@@ -129,12 +129,19 @@ impl Client {
                 return Err(context.build_conflict_error());
             }
         }
+        // A metadata leader of release 0.2 cannot decode an allowance.
+        let mut sent_change = change.clone();
+        if map.active_version < FormatVersion::V3
+            && let Change::Deploy { .. } | Change::Promote { .. } | Change::Rollback { .. } = change
+        {
+            sent_change.remove_implied_allowance(self.fetch_cluster_map().await?.active_version);
+        }
         loop {
             let expected = ExpectedState::from_map(&map, change).map(|state| ExpectedState {
                 deployment: context.checked_deployment.unwrap_or(state.deployment),
                 ..state
             });
-            let (actor, copy) = (context.actor.clone(), Box::new(change.clone()));
+            let (actor, copy) = (context.actor.clone(), Box::new(sent_change.clone()));
             let request = MetadataRequest::Change { change_id, actor, change: copy, expected };
             map = match self.request_metadata(request).await? {
                 MetadataResponse::ClusterMap(current) => current,

@@ -8,7 +8,7 @@ use tailfold_protocol::{
     fault::FaultKind,
     limits::MAX_KEY_BYTES,
     metadata::{Change, ExpectedState, LostDirective},
-    pause::{Directive, DirectiveAction},
+    pause::{ANY_TIMER_INDEX, Directive, DirectiveAction},
     release::{Canary, ReleaseOptions, Releases, measure_deployment, measure_names},
     version::{FormatVersion, since_v2},
 };
@@ -265,6 +265,12 @@ impl Applications {
             DirectiveAction::Resume => format!("resumed {workloads}"),
             DirectiveAction::SkipInput {
                 expected_offset: Some(offset),
+                expected_timer_index: Some(ANY_TIMER_INDEX),
+            } => {
+                format!("resumed {workloads} and skipped input {offset} or a timer before it")
+            }
+            DirectiveAction::SkipInput {
+                expected_offset: Some(offset),
                 expected_timer_index: Some(_),
             } => {
                 format!("resumed {workloads} and skipped a timer before input {offset}")
@@ -352,15 +358,14 @@ fn check_first_deployment(name: &str, options: &ReleaseOptions) -> Result<(), Er
     Ok(())
 }
 
-/// Before format version 3, every deployment allows state changes, and no entry can say so.
-pub fn remove_implied_allowance(change: &mut Change, active_version: FormatVersion) {
-    let allows_state_change = match change {
-        Change::Deploy { options, .. } => &mut options.allows_state_change,
-        Change::Promote { allows_state_change, .. }
-        | Change::Rollback { allows_state_change, .. } => allows_state_change,
-        _ => return,
-    };
-    *allows_state_change &= active_version >= FormatVersion::V3;
+/// A client of release 0.2 cannot name a timer, so its skip means whatever has faulted at its offset.
+pub(crate) fn complete_older_skip(change: &mut Change) {
+    if let Change::IssueDirective { directive, .. } = change
+        && let DirectiveAction::SkipInput { expected_offset: Some(_), expected_timer_index } =
+            &mut directive.action
+    {
+        *expected_timer_index = Some(ANY_TIMER_INDEX);
+    }
 }
 
 /// Returns a new deployment of the module and the settings of `source` to every workload.

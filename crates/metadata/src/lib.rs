@@ -118,7 +118,12 @@ impl Metadata {
             Change::ActivateVersion { version, .. } => version,
             _ => active_version,
         };
-        applications::remove_implied_allowance(&mut change, version);
+        change.remove_implied_allowance(version);
+        if version >= FormatVersion::V4
+            && context.network.get_wire_version(session.connection) < FormatVersion::V3
+        {
+            applications::complete_older_skip(&mut change);
+        }
         if let Change::Deploy { module, limits, .. } = &change {
             Error::check_size("the instrumented module", module.len(), MAX_MODULE_BYTES)?;
             tailfold_module::verify_deployment(module, limits)

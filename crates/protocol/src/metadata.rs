@@ -193,6 +193,17 @@ pub struct LostDirective {
 }
 
 impl Change {
+    /// Before format version 3, every deployment allows state changes, and no entry can say so.
+    pub fn remove_implied_allowance(&mut self, active_version: FormatVersion) {
+        let allows_state_change = match self {
+            Self::Deploy { options, .. } => &mut options.allows_state_change,
+            Self::Promote { allows_state_change, .. }
+            | Self::Rollback { allows_state_change, .. } => allows_state_change,
+            _ => return,
+        };
+        *allows_state_change &= active_version >= FormatVersion::V3;
+    }
+
     /// Returns the application of a change that has an [`ExpectedState`], if `map` has it.
     pub fn find_application(&self, map: &ClusterMap) -> Option<AppId> {
         map.find_application(self.get_app_name()?).ok()

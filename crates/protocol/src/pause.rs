@@ -183,6 +183,10 @@ pub enum DirectiveAction {
     },
 }
 
+/// As `expected_timer_index`, names the timer that has faulted, or else the input. From format
+/// version 4.
+pub const ANY_TIMER_INDEX: u32 = u32::MAX;
+
 /// A state of a workload that needs an operator.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Incident {

@@ -3,7 +3,9 @@
 use tailfold_protocol::{
     AppId, DeploymentId, DirectiveId, WorkloadIndex,
     fault::SKIP_REASON,
-    pause::{Directive, DirectiveAction, Incident, Pause, PauseCause, Revision, Skip},
+    pause::{
+        ANY_TIMER_INDEX, Directive, DirectiveAction, Incident, Pause, PauseCause, Revision, Skip,
+    },
     release::Releases,
     restore_pause::RestorePhase,
     timer::FoldPoint,
@@ -117,6 +119,10 @@ impl ShardState {
                 // The pause of a whole application may not have reached the workload.
                 let (pause, point) = (workload.get_pause(), workload.position.get_point());
                 let faulted_index = pause.and_then(Pause::find_timer_index);
+                let expected_timer_index = match expected_timer_index {
+                    Some(ANY_TIMER_INDEX) => faulted_index,
+                    index => index,
+                };
                 // Only a fault tells the shard whether the next transaction is a timer.
                 let names_next_timer = expected_timer_index == Some(point.timer_count)
                     && pause.is_none_or(|pause| pause.cause == PauseCause::Operator);
