@@ -53,6 +53,7 @@ impl IsolationWatch {
 async fn is_outage_shared(gateway: &Gateway) -> bool {
     let reports = probe_gateways(&gateway.client).await;
     let peers = reports.iter().filter(|report| report.id != gateway.node);
-    let answers = Vec::from_iter(peers.filter_map(|report| report.is_ready));
-    !answers.is_empty() && !answers.contains(&true)
+    let running = peers.filter(|report| report.error.is_none());
+    let answers = Vec::from_iter(running.map(|report| report.is_ready));
+    !answers.is_empty() && !answers.contains(&Some(true))
 }

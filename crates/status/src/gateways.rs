@@ -16,6 +16,8 @@ use utoipa::ToSchema;
 use super::{NodeState, Problem};
 
 const PROBE_TIMEOUT: Duration = Duration::from_secs(2);
+/// A gateway without shards answers after two probes of 1 s, if one was already running.
+const READINESS_TIMEOUT: Duration = Duration::from_secs(3);
 /// A slower response is measured again, and can make the gateway degraded.
 pub(super) const MIN_SLOW_RESPONSE_TIME: Duration = Duration::from_millis(100);
 const MAX_PROBE_COUNT: usize = 3;
@@ -73,7 +75,7 @@ async fn probe_gateway(client: &Client, id: NodeId, info: &NodeInfo) -> GatewayR
 async fn fetch_readiness(scheme: &str, address: &str) -> reqwest::Result<bool> {
     let builder = reqwest::Client::builder().no_proxy().tls_danger_accept_invalid_certs(true);
     let request = builder.build()?.get(format!("{scheme}://{address}/readyz"));
-    let response = request.timeout(PROBE_TIMEOUT).send().await?;
+    let response = request.timeout(READINESS_TIMEOUT).send().await?;
     Ok(response.status() != reqwest::StatusCode::SERVICE_UNAVAILABLE)
 }
 
