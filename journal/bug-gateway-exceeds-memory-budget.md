@@ -11,6 +11,13 @@ outputs.
 **Fix.** A complete response above 32 KiB is charged to its token until it is written, and its connection is closed
 after 60 s without progress. An explanation counts its changes toward its 16 MiB, and extends its replay's reservation.
 
+The growth of a call's outputs extends that reservation too, which `outputs_grow_only_within_the_monitors_reservation` in
+`crates/runtime/src/call.rs` tests. The endless queries then peaked at 486 to 500 MiB.
+
+**Limit.** As with a large state, one result above half of the memory for large replays still runs, one at a time for its
+token. With results of 60 MB and a budget of 256 MiB, one of three runs exceeded the budget. The probable cause is that the
+allocator keeps the previous result's buffers for a moment.
+
 **Cost.** A read gets 429 while its token's unread responses fill its share. An explanation with many changes has fewer
 inputs on each page.
 

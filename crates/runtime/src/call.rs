@@ -206,6 +206,10 @@ impl CallContext {
         if let Err(fault) = self.check_output_limits(output.len()) {
             return self.refuse_output(output, fault);
         }
+        let size_bytes = self.transcript.len() + LENGTH_BYTES + output.len();
+        if size_bytes > self.transcript.capacity() {
+            check_monitor(|monitor| monitor.reserve_memory(size_bytes))?;
+        }
         self.transcript.try_reserve(LENGTH_BYTES + output.len())?;
         self.transcript.extend_from_slice(&(output.len() as u32).to_le_bytes());
         self.transcript.extend_from_slice(output);
@@ -388,4 +392,34 @@ pub fn create_linker(engine: &Engine) -> wasmtime::Result<Linker<HostState>> {
     linker.func_wrap(HOST_MODULE, HostFunction::FlushUndo.get_name(), flush_undo)?;
     effects::link_functions(&mut linker)?;
     Ok(linker)
+}
+
+#[cfg(test)]
+mod tests {
+    use std::sync::Arc;
+
+    use super::*;
+    use crate::{CallMonitor, program::compute_state_budget, run_monitored};
+
+    const GRANTED_BYTES: usize = 4 << 20;
+
+    struct LimitedMonitor;
+
+    impl CallMonitor for LimitedMonitor {
+        fn is_cancelled(&self) -> bool {
+            false
+        }
+
+        fn reserve_memory(&self, size_bytes: usize) -> bool {
+            size_bytes <= GRANTED_BYTES
+        }
+    }
+
+    #[test]
+    fn outputs_grow_only_within_the_monitors_reservation() {
+        let mut call = Call::new(&[], &[], compute_state_budget(&Default::default(), 0)).unwrap();
+        run_monitored(Arc::new(LimitedMonitor), || while call.append_output(&[0; 1000]).is_ok() {});
+        let capacity = call.transcript.capacity();
+        assert!((GRANTED_BYTES..=2 * GRANTED_BYTES).contains(&capacity), "capacity={capacity}");
+    }
 }

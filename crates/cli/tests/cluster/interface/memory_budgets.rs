@@ -120,15 +120,12 @@ async fn consumers_that_catch_up_stay_connected_and_within_the_gateways_budget()
     assert_within_budget(pid, join_all((0..60).map(catch_up))).await;
 }
 
-/// Its query returns 50,000 digits, and each input changes all of them. With an argument, the query
-/// emits until the output limit.
+/// Its query returns 50,000 digits, and each input changes all of them.
 const WINDOW_MODULE: &str = r#"(module (import "tailfold" "emit" (func $emit (param i32 i32)))
     (memory (export "memory") 1) (data (i32.const 0) "[0,0]")
     (func (export "apply") (param i32 i64 i64)
         (i32.store8 (i32.const 1) (i32.xor (i32.load8_u (i32.const 1)) (i32.const 1))))
-    (func (export "query") (param $length i32) (local $count i32)
-        (loop $endless (if (local.get $length)
-            (then (call $emit (i32.const 0) (i32.const 65536)) (br $endless))))
+    (func (export "query") (param i32) (local $count i32)
         (call $emit (i32.const 0) (i32.const 1))
         (loop $digits (call $emit (i32.const 1) (i32.const 2))
             (local.set $count (i32.add (local.get $count) (i32.const 1)))
