@@ -11,6 +11,12 @@ and no result arrived before its attempt had ended.
 **Fix.** The resolver keeps each name's last addresses, which an attempt dials at once. Each name has at most one lookup
 in progress, on its own thread. An attempt that is still dialing starts again if the addresses have changed.
 
+An S3 connection's timeout of 2 s also includes its lookup. It uses the last addresses once the lookup has taken 1 s.
+
+**Limit.** A process's first connection to a name waits for the lookup. `status` on the command line therefore reports a
+gateway as unreachable while lookups take over 2 s.
+
 **Cost.** A name that no longer resolves keeps its last addresses. The certificate check refuses another node there.
 
 **Tests.** `a_blocked_lookup_delays_neither_other_names_nor_its_known_addresses` in `crates/transport/src/resolver.rs`.
+`uses_the_last_addresses_while_a_lookup_is_blocked` in `crates/storage/src/archive/host_resolver.rs`.

@@ -11,7 +11,7 @@ use std::{
 };
 
 /// The last one is tried first.
-pub(crate) type Addresses = Vec<SocketAddr>;
+type Addresses = Vec<SocketAddr>;
 type Callback = Box<dyn FnOnce(io::Result<Addresses>) + Send>;
 type Lookup = dyn Fn(&str) -> io::Result<Addresses> + Send + Sync;
 
@@ -23,21 +23,27 @@ struct Entry {
     callbacks: Vec<Callback>,
 }
 
+/// Clones share their addresses and lookups.
 #[derive(Clone)]
-pub(crate) struct Resolver {
+pub struct Resolver {
     lookup: Arc<Lookup>,
     entries: Arc<Mutex<BTreeMap<String, Entry>>>,
 }
 
 impl Default for Resolver {
     fn default() -> Self {
-        Self { lookup: Arc::new(look_up_address), entries: Arc::default() }
+        Self::new(Arc::new(look_up_address))
     }
 }
 
 impl Resolver {
+    /// `lookup` can block.
+    pub fn new(lookup: Arc<Lookup>) -> Self {
+        Self { lookup, entries: Arc::default() }
+    }
+
     /// Returns the last known addresses of `address`. `callback` later receives the current ones.
-    pub(crate) fn resolve_address(&self, address: &str, callback: Callback) -> Option<Addresses> {
+    pub fn resolve_address(&self, address: &str, callback: Callback) -> Option<Addresses> {
         let (known_addresses, is_first) = self.update_entry(address, |entry| {
             entry.callbacks.push(callback);
             (entry.addresses.clone(), entry.callbacks.len() == 1)
@@ -93,7 +99,7 @@ mod tests {
             "slow:1" => pending_answers.lock().unwrap().recv().unwrap_or(Ok(Vec::new())),
             _ => Ok(Vec::new()),
         });
-        let resolver = Resolver { lookup, entries: Arc::default() };
+        let resolver = Resolver::new(lookup);
         let resolve = |address| {
             let (sender, receiver) = mpsc::channel();
             let callback = Box::new(move |result: io::Result<_>| drop(sender.send(result.ok())));

@@ -12,6 +12,7 @@
 
 mod client;
 mod directory;
+mod host_resolver;
 mod identity;
 mod memory;
 mod receipts;

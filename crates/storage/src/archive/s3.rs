@@ -2,7 +2,7 @@
 //!
 //! The client contacts an instance metadata service only if `instance_role` is set.
 
-use std::time::Duration;
+use std::{sync::Arc, time::Duration};
 
 use object_store::{
     ClientOptions, RetryConfig,
@@ -10,6 +10,8 @@ use object_store::{
 };
 use tailfold_protocol::archive::ArchiveConfig;
 use url::Url;
+
+use super::host_resolver::HostResolver;
 
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(2);
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(20);
@@ -49,6 +51,7 @@ pub(super) fn configure_s3(
         );
     }
     let options = ClientOptions::new()
+        .with_dns_resolver(Arc::new(HostResolver::default()))
         .with_connect_timeout(CONNECT_TIMEOUT)
         .with_timeout(REQUEST_TIMEOUT)
         .with_allow_http(
