@@ -83,12 +83,13 @@ impl Isolation {
         self.memory.get_available_bytes() == 0
     }
 
-    /// Returns whether a queue or an outbox of `app` that has `size_bytes` may grow.
-    pub fn has_buffer_credit(&self, app: AppId, size_bytes: usize) -> bool {
+    /// Returns whether a queue or an outbox of `app` that has `size_bytes` may grow. Without an
+    /// application, only the limits that all of them share apply.
+    pub fn has_buffer_credit(&self, app: impl Into<Option<AppId>>, size_bytes: usize) -> bool {
         size_bytes < MIN_BUFFER_BYTES
             || (size_bytes <= MAX_BUFFER_BYTES
                 && !self.is_memory_exhausted()
-                && self.buffers.has_credit(app))
+                && app.into().is_none_or(|app| self.buffers.has_credit(app)))
     }
 }
 
@@ -104,6 +105,12 @@ mod tests {
     use serde::de::value::{Error, MapDeserializer};
 
     use super::*;
+
+    #[test]
+    fn limits_a_buffer_without_an_application() {
+        let has_credit = |size_bytes| Isolation::default().has_buffer_credit(None, size_bytes);
+        assert_eq!([MAX_BUFFER_BYTES, MAX_BUFFER_BYTES + 1].map(has_credit), [true, false]);
+    }
 
     #[test]
     fn names_the_removed_setting() {

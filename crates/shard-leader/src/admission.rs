@@ -27,16 +27,12 @@ pub fn check_request(
     request: &ShardRequest,
 ) -> Result<(), Error> {
     let map = context.cluster_map;
-    let grant = session.find_grant(map)?;
+    let grant = session.find_valid_grant(map, state.time)?;
     // A new shard and the data of release 0.1 are in version 1 until the leader's first entry.
     if state.active_version < FormatVersion::OLDEST_LIVE
         || (state.time == Timestamp(0) && state.active_version < map.active_version)
     {
         return Err(build_activation_error(context));
-    }
-    // The metadata group removes an expired token, but it can be unavailable.
-    if grant.is_some_and(|grant| grant.has_expired(state.time)) {
-        return Err(Error::Unauthenticated);
     }
     match request {
         ShardRequest::OpenProducer | ShardRequest::OpenPortableProducer { .. } => {
@@ -214,9 +210,11 @@ pub fn check_group_growth(
         && let Some((app, size_bytes)) = state.kafka.groups.find_growing_owner(group, update)
         && !isolation.has_buffer_credit(app, size_bytes)
     {
+        let owner = app
+            .map_or("tokens without an application".into(), |app| format!("application id {app}"));
         return Err(Error::QuotaExceeded(format!(
-            "the consumer groups of application id {app} have {size_bytes} bytes in the shard, and \
-             fill its share of the log node's memory; delete unused ones"
+            "the consumer groups of {owner} have {size_bytes} bytes in the shard, and \
+             fill their share of the log node's memory; delete unused ones"
         )));
     }
     Ok(())

@@ -72,7 +72,7 @@ impl Groups {
         &self,
         key: &GroupKey,
         update: &GroupUpdate,
-    ) -> Option<(AppId, usize)> {
+    ) -> Option<(Option<AppId>, usize)> {
         let group = self.groups.get(key)?;
         let is_growth = (update.generation.as_ref())
             .is_some_and(|next| measure_generation(next) > measure_generation(&group.generation))
@@ -80,7 +80,7 @@ impl Groups {
                 Some(measure_offset(offset)) > group.offsets.get(partition).map(measure_offset)
             });
         let owned_bytes = self.owned_bytes.get(&group.owner).copied().unwrap_or(0);
-        is_growth.then_some((group.owner?, owned_bytes))
+        is_growth.then_some((group.owner, owned_bytes))
     }
 
     pub fn is_empty(&self) -> bool {
@@ -214,6 +214,19 @@ mod tests {
     }
 
     #[test]
+    fn reports_the_growth_of_a_group_without_an_owner() {
+        let key = GroupKey { key_prefix: String::new(), name: "billing".into() };
+        let mut groups = Groups::default();
+        groups
+            .claim_group((key.clone(), None), NodeId::new(Role::Gateway, 0), Timestamp(0))
+            .unwrap();
+        let offset = CommittedOffset { offset: 7, metadata: String::new() };
+        let update =
+            GroupUpdate { offsets: [(Default::default(), offset)].into(), ..Default::default() };
+        assert_eq!(groups.find_growing_owner(&key, &update), Some((None, 0)));
+    }
+
+    #[test]
     fn charges_offsets_to_the_owner_until_the_group_expires() {
         let key = GroupKey { key_prefix: String::new(), name: "billing".into() };
         let (app, node, mut groups) = (AppId(3), NodeId::new(Role::Gateway, 0), Groups::default());
@@ -228,11 +241,11 @@ mod tests {
         for metadata in ["longer", "four"] {
             groups.update_group(&key, (node, 1), create_update(metadata), Timestamp(0));
         }
-        let expected = (app, ENTRY_BYTES + 4);
+        let expected = (Some(app), ENTRY_BYTES + 4);
         assert_eq!(groups.find_growing_owner(&key, &create_update("five!")), Some(expected));
         assert_eq!(groups.find_growing_owner(&key, &create_update("same")), None);
         groups.expire_groups(Timestamp(1), Duration::ZERO);
-        assert_eq!(Vec::from_iter(groups.list_sizes()), [expected]);
+        assert_eq!(Vec::from_iter(groups.list_sizes()), [(app, expected.1)]);
         groups.expire_groups(Timestamp(0).saturating_add(MIN_OFFSET_LIFETIME), Duration::ZERO);
         assert_eq!(groups.list_sizes().count(), 0);
     }
