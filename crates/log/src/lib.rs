@@ -29,4 +29,4 @@ pub use server::{
     prepare_data_directory, prepare_restore, prepare_restore_with, read_source_map,
     read_source_shard, run_node,
 };
-pub use stored_inputs::visit_stored_inputs;
+pub use stored_inputs::{list_wal_replicas, visit_stored_inputs};

@@ -1,21 +1,43 @@
-//! Reads the inputs in the checkpoints of a log node that is not running.
+//! Reads the inputs in the checkpoints and the WAL of a log node that is not running.
 
 use std::{path::Path, sync::Arc};
 
-use tailfold_protocol::{AppId, GroupId, Timestamp, WorkloadIndex, records::InputBatch};
+use tailfold_protocol::{
+    AppId, GroupId, Timestamp, WorkloadIndex,
+    records::InputBatch,
+    replication::{EntryKind, LogPosition},
+};
 use tailfold_shard_state::{ShardState, WorkloadTable};
 use tailfold_storage::{
     GroupStore, ManualExecutor, Query, ReadResult, Storage, StorageError, StoreConfig,
     fs::OsFileSystem,
+    inspect_store,
+    wal::{Entry, Recovery},
 };
 
-use crate::node::get_group_directory;
+use crate::{
+    node::{NodeError, get_group_directory},
+    replica::{INITIAL_POSITION, StoredGroup, recover_log},
+};
+
+/// Returns the groups of which the WAL has a replica that was not removed.
+pub fn list_wal_replicas(recovery: &Recovery) -> Result<Vec<GroupId>, NodeError> {
+    let mut groups = Vec::new();
+    for (&group, recovered) in &recovery.groups {
+        if let Some(bytes) = &recovered.hard_state
+            && let StoredGroup::Active(_) = StoredGroup::decode(group, bytes)?
+        {
+            groups.push(group);
+        }
+    }
+    Ok(groups)
+}
 
 /// Passes the retained inputs of `app` in `shard` that are stamped after `time` to `visit`, by
-/// workload key and in offset order. Blocks.
+/// workload key and in offset order. Applies `wal_entries` in memory, and writes nothing. Blocks.
 pub fn visit_stored_inputs<E: From<StorageError>>(
     data_directory: &Path,
-    shard: GroupId,
+    (shard, wal_entries): (GroupId, Vec<Entry>),
     app: AppId,
     time: Timestamp,
     mut visit: impl FnMut(&str, &InputBatch) -> Result<(), E>,
@@ -24,11 +46,24 @@ pub fn visit_stored_inputs<E: From<StorageError>>(
     let (path, mut workloads) =
         (get_group_directory(data_directory, shard), WorkloadTable::default());
     let load_workload = &mut |index, state: &[u8]| workloads.load_workload(index, state);
-    let (store, checkpoint) =
+    // Opening would create a missing manifest.
+    inspect_store(Arc::new(OsFileSystem), &path, shard, false, |_| {})?;
+    let (mut store, checkpoint) =
         GroupStore::open(&storage, &path, shard, ManualExecutor::new(), 0, load_workload)?;
-    let Some(checkpoint) = checkpoint else { return Ok(()) };
-    let state = ShardState::decode_checkpoint(&checkpoint.service_state, workloads)
-        .map_err(StorageError::Malformed)?;
+    let (base, mut state) = match checkpoint {
+        None => (INITIAL_POSITION, ShardState::default()),
+        Some(checkpoint) => (
+            LogPosition { term: checkpoint.term, index: checkpoint.index },
+            ShardState::decode_checkpoint(&checkpoint.service_state, workloads)
+                .map_err(StorageError::Malformed)?,
+        ),
+    };
+    let log = recover_log(base, wal_entries, base.index).map(|(log, _)| log);
+    for entry in log.iter().flat_map(|log| log.list_entries_after(base.index)) {
+        if entry.kind == EntryKind::Command && !entry.data.is_empty() {
+            state.apply_entry(&entry.data, &mut store, &mut ())?;
+        }
+    }
     let workloads = state.workloads.iter_from(WorkloadIndex(0));
     for (index, workload) in workloads.filter(|(_, workload)| workload.app == app) {
         let mut from =
@@ -44,5 +79,6 @@ pub fn visit_stored_inputs<E: From<StorageError>>(
             visit(&workload.key, &inputs)?;
         }
     }
-    Ok(())
+    let reason = format!("the WAL does not continue the checkpoint at index {}", base.index);
+    log.map(drop).ok_or_else(|| StorageError::Corrupt { path, reason }.into())
 }

@@ -9,7 +9,9 @@ use std::{
 use anyhow::{anyhow, ensure};
 use indicatif::HumanBytes;
 use serde::Serialize;
-use tailfold_log::{DirectoryPair, WAL_DIRECTORY, get_group_directory, list_stored_groups};
+use tailfold_log::{
+    DirectoryPair, WAL_DIRECTORY, get_group_directory, list_stored_groups, list_wal_replicas,
+};
 use tailfold_protocol::{GroupId, LogIndex};
 use tailfold_storage::{
     FileReport, StoreReport,
@@ -64,13 +66,6 @@ struct GroupReport {
 pub fn run_command(arguments: Arguments) -> anyhow::Result<()> {
     let data_directory = &arguments.data_directory;
     let groups = select_groups(data_directory, arguments.group.as_deref())?;
-    if let Some(app_name) = &arguments.export.inputs {
-        return arguments.export.print_inputs(
-            data_directory,
-            app_name,
-            groups.into_iter().map(|(group, _)| group),
-        );
-    }
     let mut report = Report::default();
     let wal_directory = &arguments.wal_dir.unwrap_or_else(|| data_directory.join(WAL_DIRECTORY));
     let pair = DirectoryPair { file_system: &OsFileSystem, data_directory, wal_directory };
@@ -79,8 +74,26 @@ pub fn run_command(arguments: Arguments) -> anyhow::Result<()> {
         report.wal_files = wal.files;
         Ok(wal.recovery?)
     });
-    let recovery = wal.map_err(|error| report.errors.push(error.to_string())).unwrap_or_default();
+    let mut recovery =
+        wal.map_err(|error| report.errors.push(error.to_string())).unwrap_or_default();
     report.has_ambiguous_wal_tail = recovery.has_ambiguous_tail;
+    if report.errors.is_empty() && report.wal_files.is_empty() && !groups.is_empty() {
+        report.errors.push("the WAL has no files".into());
+    }
+    for group in list_wal_replicas(&recovery)? {
+        let path = get_group_directory(data_directory, group);
+        if arguments.group.is_none() && !path.exists() {
+            report.errors.push(format!("{} is missing", path.display()));
+        }
+    }
+    if let Some(app_name) = &arguments.export.inputs {
+        let add_entries =
+            |(group, _)| (group, recovery.groups.remove(&group).unwrap_or_default().entries);
+        let groups = groups.into_iter().map(add_entries);
+        report.errors.extend(arguments.export.print_inputs(data_directory, app_name, groups)?);
+        ensure!(report.errors.is_empty(), "inputs are omitted: {}", report.errors.join("; "));
+        return Ok(());
+    }
 
     let progress = create_byte_bar("Inspecting", None);
     for (group, name) in groups {

@@ -10,6 +10,7 @@ mod end_to_end;
 mod format_versions;
 mod gateway_faults;
 mod guests;
+mod inspection;
 mod interface;
 mod joining;
 mod log_faults;

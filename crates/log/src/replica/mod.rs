@@ -57,8 +57,8 @@ use self::{
 };
 pub use self::{
     clock::TimeReference,
-    hard_state::StoredGroup,
-    recovery::{OpenedStore, StoredReplica, build_initial_membership, open_store},
+    hard_state::{INITIAL_POSITION, StoredGroup},
+    recovery::{OpenedStore, StoredReplica, build_initial_membership, open_store, recover_log},
 };
 use crate::{
     lane_io::{LaneInfo, Peers, ServiceIo, WriteQueue},

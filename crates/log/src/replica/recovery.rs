@@ -114,7 +114,7 @@ pub fn build_initial_membership(node: &NodeState, group: GroupId) -> Membership 
 
 /// Returns the log after `base` and whether the WAL's entries conflict with `base`, or `None` if
 /// entries are missing.
-fn recover_log(
+pub fn recover_log(
     base: LogPosition,
     entries: Vec<Entry>,
     expected_last_index: LogIndex,
