@@ -25,17 +25,16 @@ def check_inspect(is_control: bool) -> Result:
                 cluster.append_config(node_id, TUNING)
             cluster.start_cluster()
             data_directory = cluster.get_node_directory("log-0") / "data"
-            input_count, deadline = 0, time.monotonic() + (5 if is_control else 120)
-            # A shard's first stub exists before its manifest names it.
-            while (
-                len(list(data_directory.glob("groups/0/*.stub"))) < 3
-                and time.monotonic() < deadline
-            ):
-                input_count += len(cluster.append_inputs(make_keys(40)))
-                time.sleep(0.1)
-            cluster.stop_nodes("log-0")
-            command = [BINARY, "inspect", data_directory, "--inputs", "probe"]
-            result = subprocess.run(command, capture_output=True, text=True)
+            command, input_count = [BINARY, "inspect", data_directory, "--inputs", "probe"], 0
+            # Each round gives the node more segments, and time to archive them.
+            for _ in range(1 if is_control else 10):
+                input_count += sum(len(cluster.append_inputs(make_keys(40))) for _ in range(30))
+                time.sleep(5)
+                cluster.stop_nodes("log-0")
+                result = subprocess.run(command, capture_output=True, text=True)
+                if result.returncode != 0:
+                    break
+                cluster.start_nodes("log-0")
             line_count = len(result.stdout.splitlines())
             return (
                 result.returncode == 0,
@@ -43,4 +42,4 @@ def check_inspect(is_control: bool) -> Result:
             )
 
 
-run_check(check_inspect, attempt_count=3)
+run_check(check_inspect)
