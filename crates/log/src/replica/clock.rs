@@ -19,10 +19,23 @@ const MAX_UNCONFIRMED_LAG: Duration = Duration::from_secs(60);
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct TimeReference(i64);
 
+impl TimeReference {
+    fn new(now: MonotonicTime, time: Timestamp) -> Self {
+        Self(time.0.saturating_sub_unsigned(now.0))
+    }
+
+    fn compute_time(self, now: MonotonicTime) -> Timestamp {
+        Timestamp(self.0.saturating_add_unsigned(now.0))
+    }
+}
+
 #[derive(Default)]
 pub(super) struct GroupClock {
     /// The highest one that was observed.
     reference: Option<TimeReference>,
+    /// That of the clocks' last agreement, within `MAX_UNCERTAINTY`. It is below `reference` after
+    /// the clocks were set back.
+    agreed_reference: Option<TimeReference>,
     /// Whether the clocks have agreed since the host's boot. Until then, `reference` is behind by the
     /// time for which the group committed nothing.
     has_seen_agreement: bool,
@@ -49,18 +62,23 @@ impl GroupClock {
         }
         self.raise_reference(now, time);
         self.has_seen_agreement = true;
+        // Each change is stored, so jitter must cause none.
+        if !self.agreed_reference.is_some_and(|reference| {
+            compute_distance(reference.compute_time(now), time) <= MAX_UNCERTAINTY
+        }) {
+            self.agreed_reference = Some(TimeReference::new(now, time));
+        }
     }
 
     fn raise_reference(&mut self, now: MonotonicTime, time: Timestamp) {
         if time != Timestamp::default() {
-            let reference = TimeReference(time.0.saturating_sub_unsigned(now.0));
-            self.reference = self.reference.max(Some(reference));
+            self.reference = self.reference.max(Some(TimeReference::new(now, time)));
         }
     }
 
     /// Returns a lower bound on the true time that depends on no current wall clock.
     fn extrapolate_time(&self, now: MonotonicTime) -> Option<Timestamp> {
-        self.reference.map(|reference| Timestamp(reference.0.saturating_add_unsigned(now.0)))
+        self.reference.map(|reference| reference.compute_time(now))
     }
 
     /// Returns the time on which the clocks agree.
@@ -78,7 +96,8 @@ impl GroupClock {
     /// The extrapolated time replaces each unknown clock. Otherwise a clock that is behind would
     /// stop the time while another node is down. If the known clocks disagree and none confirms that
     /// time, the group waits: the later clock could trim its history, and so would the correction
-    /// of a time that is far behind.
+    /// of a time that is far behind. A clock that has run steadily since the last agreement also
+    /// confirms that time, although it is behind it if all clocks were set back.
     ///
     /// The result is at least the floor, but never jumps to it: the floor can come from a group
     /// whose time was set by wrong clocks.
@@ -94,8 +113,10 @@ impl GroupClock {
         let extrapolated_time = self.extrapolate_time(now).filter(|_| can_extrapolate);
         let substitute = extrapolated_time.max(self.compute_agreed_time(readings))?;
         let time = readings.compute_with_substitute(substitute)?;
+        let steady_time = self.agreed_reference.map(|reference| reference.compute_time(now));
         let confirms_substitute = |clock: &Timestamp| {
-            Duration::from_micros(clock.0.abs_diff(substitute.0)) <= MAX_UNCONFIRMED_LAG
+            let mut expected_times = steady_time.into_iter().chain([substitute]);
+            expected_times.any(|time| compute_distance(*clock, time) <= MAX_UNCONFIRMED_LAG)
         };
         let is_determined = readings.get_max_time()?.duration_since(time) <= MAX_UNCONFIRMED_LAG
             || readings.times.iter().any(confirms_substitute)
@@ -141,6 +162,19 @@ impl GroupClock {
         }
         self.reference.filter(|_| self.has_seen_agreement)
     }
+
+    /// Adopts `stored` unless this process has seen an agreement. Returns the reference to store.
+    pub fn merge_agreed_reference(
+        &mut self,
+        stored: Option<TimeReference>,
+    ) -> Option<TimeReference> {
+        self.agreed_reference = self.agreed_reference.or(stored);
+        self.agreed_reference
+    }
+}
+
+fn compute_distance(left: Timestamp, right: Timestamp) -> Duration {
+    Duration::from_micros(left.0.abs_diff(right.0))
 }
 
 #[cfg(test)]
@@ -207,6 +241,16 @@ mod tests {
         assert_eq!(compute_hour(&clock, &[55, 40], 3), None);
         assert_eq!(compute_hour(&clock, &[55, 55], 3), Some(55));
         assert_eq!(compute_hour(&clock, &[55, 55, 7], 3), Some(55));
+    }
+
+    #[test]
+    fn a_clock_that_was_set_back_with_the_others_confirms_the_reference() {
+        let mut clock = GroupClock::default();
+        clock.record_committed_time(NOW, Timestamp(30 * HOUR_US));
+        assert_eq!(compute_hour(&clock, &[55, 7], 3), None);
+        clock.record_agreed_time(NOW, Timestamp(7 * HOUR_US));
+        assert_eq!(compute_hour(&clock, &[55, 7], 3), Some(30));
+        assert_eq!(compute_hour(&clock, &[55, 9], 3), None);
     }
 
     #[test]

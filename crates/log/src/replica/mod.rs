@@ -586,6 +586,14 @@ impl Replica {
         )
     }
 
+    /// Adopts `stored` unless this process has seen the clocks agree. Returns the reference to store.
+    pub fn merge_agreed_reference(
+        &mut self,
+        stored: Option<TimeReference>,
+    ) -> Option<TimeReference> {
+        self.host.clock.merge_agreed_reference(stored)
+    }
+
     pub fn get_committed_time(&self) -> tailfold_protocol::Timestamp {
         self.host.clock.get_committed_time()
     }

@@ -74,6 +74,25 @@ fn restarted_processes_keep_the_time_beside_a_dead_node_and_a_wrong_clock() {
 }
 
 #[test]
+fn appends_continue_beside_a_dead_node_and_a_wrong_clock_after_all_clocks_were_set_back() {
+    for (offset_us, should_restart) in [(YEAR_US, false), (YEAR_US, true), (-YEAR_US, true)] {
+        run_scenario(3, 3, |simulation, nodes| {
+            simulation.history.max_time_lag = 600 * SECOND + CLOCK_TOLERANCE;
+            simulation.world.set_clocks_back(600 * SECOND);
+            simulation.measure_append_latency(2 * SECOND)?;
+            simulation.world.get_host(nodes[1]).clock_offset_us = offset_us;
+            simulation.world.cut_power(nodes[2]);
+            if should_restart {
+                nodes[..2].iter().for_each(|node| simulation.world.kill_process(*node));
+                nodes[..2].iter().try_for_each(|node| simulation.start_node(*node))?;
+            }
+            // The dead node's last clock sample expires.
+            simulation.run_for(5 * SECOND)
+        });
+    }
+}
+
+#[test]
 fn two_wrong_clocks_of_six_have_no_effect_as_the_majority_of_a_shard() {
     for offset_us in [YEAR_US, -YEAR_US] {
         run_scenario(6, 3, |simulation, replicas| {
