@@ -33,3 +33,7 @@ same segments as for a reset, so no fix exists that admits resets. An admin clie
 `a_delayed_change_does_not_undo_one_of_an_earlier_connection` and `an_admin_client_resets_the_offset_that_a_later_connection_has_committed`.
 The expected failures are `a_delayed_commit_whose_close_is_withheld_does_not_overwrite_a_later_one` and
 `an_admin_client_resets_an_offset_after_a_takeover`.
+
+**A regression of the probe.** A model's independent test found that any later connection's commit during the probe
+refused a live admin client. Only a change that the request would replace does so now. Test:
+`a_commit_during_a_probe_fences_only_its_own_partition`.

@@ -16,3 +16,7 @@ send that the deployment does not permit, and `explain` shows each message's rec
 **Tests.** `a_seek_to_a_time_finds_only_outputs_of_the_tokens_prefix` in
 `crates/cli/tests/cluster/interface/kafka/access.rs`.
 `deployments_name_only_what_is_in_the_tokens_scope` in `crates/cli/tests/cluster/interface/native_tokens.rs`.
+
+**A regression.** A model's independent test found that a seek with a rare prefix took 17 to 24 s, because each step of
+the bisection scanned for it. The bisection now ignores the prefix, and one scan follows. Only that test's script
+measured the time.

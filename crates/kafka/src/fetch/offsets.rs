@@ -113,27 +113,35 @@ async fn locate_time(
     let (Some(mut low), OutputTarget::Time(_)) = (location.target, target) else {
         return Ok(location.target.map(|sequence| (sequence, -1)));
     };
+    // A log node of release 0.2 sends no times.
+    let convert_time =
+        |(sequence, time): (_, Option<u64>)| (sequence, time.map_or(time_ms, u64::cast_signed));
     // The outputs before `low` are earlier than `time_ms`, and `found` is the first from `high` on.
     let (mut high, mut found) = (location.high_watermark, None);
     while low < high {
         let middle = OutputSequence(low.0.midpoint(high.0));
-        let output = read_first_output(caller, partition, middle..high).await?;
-        // A log node of release 0.2 sends no times.
-        match output.map(|(sequence, time)| (sequence, time.map_or(time_ms, u64::cast_signed))) {
+        let output = read_first_output(&caller.broker, partition, "", middle..high).await?;
+        match output.map(convert_time) {
             Some((sequence, commit_time_ms)) if commit_time_ms < time_ms => low = sequence + 1,
             output => (high, found) = (middle, output.or(found)),
         }
     }
-    Ok(found)
+    // A scan for a rare prefix can pass many outputs, so the bisection uses none.
+    let key_prefix = &caller.grant.key_prefix;
+    let Some((first, _)) = found.filter(|_| !key_prefix.is_empty()) else { return Ok(found) };
+    let sequences = first..location.high_watermark;
+    let output = read_first_output(&caller.broker, partition, key_prefix, sequences).await?;
+    Ok(output.map(convert_time))
 }
 
-/// Returns the sequence and the commit time of the token's first output in `sequences`.
+/// Returns the sequence and the commit time of the first output in `sequences` with `key_prefix`.
 async fn read_first_output(
-    caller: &Caller,
+    broker: &Broker,
     partition: Partition,
+    key_prefix: &str,
     sequences: Range<OutputSequence>,
 ) -> Result<Option<(OutputSequence, Option<u64>)>, Error> {
-    let (broker, key_prefix) = (&caller.broker, caller.grant.key_prefix.clone());
+    let key_prefix = key_prefix.to_owned();
     let location =
         locate_outputs(broker, partition, OutputTarget::Sequence(sequences.start)).await?;
     let (requested, first) = (sequences.start.0, location.first.0);

@@ -55,6 +55,16 @@ struct Change {
     connection: Stamp,
     member_id: String,
     admitted_at: Stamp,
+    /// The latest connection that has made this or an earlier such change.
+    latest_connection: Stamp,
+}
+
+impl Change {
+    fn record(&mut self, stamps: RequestStamps, member_id: &str) {
+        let RequestStamps { connection, now: admitted_at, .. } = stamps;
+        let latest_connection = self.latest_connection.max(connection);
+        *self = Self { connection, member_id: member_id.into(), admitted_at, latest_connection };
+    }
 }
 
 /// What is known about the age of a request.
@@ -76,8 +86,6 @@ pub(super) struct ChangeFence {
     takeover_generation_id: i32,
     commits: BTreeMap<(AppId, GroupId), Change>,
     deletion: Change,
-    /// The latest connection that has made a change.
-    latest_connection: Stamp,
 }
 
 impl ChangeFence {
@@ -118,31 +126,58 @@ impl ChangeFence {
                 return Ok(false);
             }
         }
-        self.admit_connection(stamps)?;
+        self.check_confirmation(stamps, offsets.keys().filter_map(|key| self.commits.get(key)))?;
         for partition in offsets.keys() {
-            let (member_id, admitted_at) = (member_id.to_owned(), stamps.now);
-            self.commits.insert(*partition, Change { connection, member_id, admitted_at });
+            self.commits.entry(*partition).or_default().record(stamps, member_id);
         }
         Ok(true)
     }
 
     /// Expects `stamps.confirmed_at`.
     pub fn admit_deletion(&mut self, stamps: RequestStamps) -> Result<(), ResponseError> {
-        let RequestStamps { connection, now: admitted_at, .. } = stamps;
-        if connection < self.takeover {
+        if stamps.connection < self.takeover {
             return Err(FENCED_CODE);
         }
-        self.admit_connection(stamps)?;
-        self.deletion = Change { connection, admitted_at, ..Change::default() };
+        self.check_confirmation(stamps, self.commits.values())?;
+        self.deletion.record(stamps, "");
         Ok(())
     }
 
-    /// The client can have abandoned the request since its confirmation, and reconnected.
-    fn admit_connection(&mut self, stamps: RequestStamps) -> Result<(), ResponseError> {
-        if stamps.confirmed_at.is_some_and(|stamp| stamp < self.latest_connection) {
-            return Err(FENCED_CODE);
+    /// The client can have abandoned the request since its confirmation, reconnected, and made a
+    /// deletion or one of `commits`, which the request would replace.
+    fn check_confirmation<'a>(
+        &'a self,
+        stamps: RequestStamps,
+        commits: impl Iterator<Item = &'a Change>,
+    ) -> Result<(), ResponseError> {
+        let is_later = |change: &Change| {
+            stamps.confirmed_at.is_some_and(|stamp| stamp < change.latest_connection)
+        };
+        if commits.chain([&self.deletion]).any(is_later) { Err(FENCED_CODE) } else { Ok(()) }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use tailfold_protocol::kafka::CommittedOffset;
+
+    use super::*;
+
+    #[test]
+    fn a_commit_during_a_probe_fences_only_its_own_partition() {
+        for (later_partition, expected) in [(0, Err(FENCED_CODE)), (1, Ok(true))] {
+            let mut fence = ChangeFence::default();
+            let mut commit_offset = |connection, confirmed_at: Option<u64>, now, partition| {
+                let (connection, confirmed_at) = (Stamp(connection), confirmed_at.map(Stamp));
+                let stamps = RequestStamps { connection, confirmed_at, now: Stamp(now) };
+                let offset = CommittedOffset { offset: 0, metadata: String::new() };
+                let offsets = [((AppId(0), GroupId(partition)), offset)].into();
+                fence.admit_commit(stamps, ("", -1), &offsets)
+            };
+            assert_eq!(commit_offset(2, None, 3, 0), Ok(true));
+            assert_eq!(commit_offset(1, None, 4, 0), Ok(false));
+            assert_eq!(commit_offset(6, None, 7, later_partition), Ok(true));
+            assert_eq!(commit_offset(1, Some(5), 8, 0), expected);
         }
-        self.latest_connection = self.latest_connection.max(stamps.connection);
-        Ok(())
     }
 }
