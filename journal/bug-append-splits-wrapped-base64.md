@@ -14,3 +14,7 @@ one fails at the remainder. Waiting for it was rejected, because that would dela
 A value of exactly 57 or 48 bytes times N is byte for byte N records of that size. Those are valid, so it stays accepted.
 
 **Tests.** `refuses_wrapped_base64_before_its_first_fragment`, `accepts_base64_records_that_have_the_width_of_wrapped_lines`.
+
+**A regression.** A model's independent test found that a live pipe's second record waited for a third line, because the
+check asked whether the input had ended. It now asks that only of a file. Test:
+`returns_each_base64_record_of_a_live_pipe_without_the_next`.

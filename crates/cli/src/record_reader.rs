@@ -53,6 +53,7 @@ pub struct RecordReader {
     name: String,
     format: RecordFormat,
     line: Vec<u8>,
+    has_line_ending: bool,
     decoded: Vec<u8>,
     wrap_detector: WrapDetector,
     line_number: u64,
@@ -104,6 +105,7 @@ impl RecordReader {
             name,
             format,
             line,
+            has_line_ending: false,
             decoded,
             wrap_detector,
             line_number: 0,
@@ -163,7 +165,9 @@ impl RecordReader {
     /// At the first line it also scans the buffer, so that a short pipe leaves no fragment saved.
     fn check_wrapping(&mut self) -> anyhow::Result<()> {
         let is_first_line = matches!(self.wrap_detector, WrapDetector::Start);
-        let is_last_line = || self.source.fill_buf().is_ok_and(<[u8]>::is_empty);
+        // A live pipe's record must not wait for the next one.
+        let may_block = self.get_size_bytes().is_none() && self.has_line_ending;
+        let is_last_line = || !may_block && self.source.fill_buf().is_ok_and(<[u8]>::is_empty);
         let is_wrapped = self.wrap_detector.add_line(&self.line, is_last_line)
             || (is_first_line && self.wrap_detector.scan_buffer(self.source.buffer()));
         ensure!(
@@ -217,7 +221,7 @@ impl RecordReader {
                 "the input is JSON on several lines; put each record on one line (`jq -c`), or pass --format raw for \
                  a single record"
             );
-            self.line.pop_if(|byte| *byte == b'\n');
+            self.has_line_ending = self.line.pop_if(|byte| *byte == b'\n').is_some();
             self.line.pop_if(|byte| *byte == b'\r');
             if !self.line.trim_ascii().is_empty() {
                 ensure!(
@@ -277,6 +281,25 @@ mod tests {
         let lines = ["[INFO] started {", "{a, b},", "[1] done", "{\"text\":\"unterminated"];
         let records = read_all((lines.join("\n") + "\n").as_bytes(), RecordFormat::Lines).unwrap();
         assert_eq!(records, lines.map(str::as_bytes));
+    }
+
+    #[test]
+    fn returns_each_base64_record_of_a_live_pipe_without_the_next() {
+        let (pipe, mut writer) = io::pipe().unwrap();
+        rustix::io::ioctl_fionbio(&pipe, true).unwrap();
+        struct StrictPipe(io::PipeReader);
+        impl Read for StrictPipe {
+            fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
+                Ok(self.0.read(buffer).expect("the reader waits for a later line"))
+            }
+        }
+        let source = Source::Stream(Box::new(StrictPipe(pipe)));
+        let mut reader = RecordReader::new(source, "test".into(), RecordFormat::Base64);
+        for size_bytes in [48, 20, 30] {
+            let line = BASE64_STANDARD.encode(vec![7; size_bytes]) + "\n";
+            io::Write::write_all(&mut writer, line.as_bytes()).unwrap();
+            assert_eq!(reader.read_record().unwrap().unwrap().0.len(), size_bytes);
+        }
     }
 
     #[test]
