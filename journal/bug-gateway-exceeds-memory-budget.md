@@ -22,5 +22,9 @@ allocator keeps the previous result's buffers for a moment.
 inputs on each page.
 
 **Tests.** `unread_responses_hold_back_their_token` and `an_explanation_with_many_changes_ends_early` in
-`crates/cli/tests/cluster/interface/memory_budgets.rs`, and `closes_a_connection_only_while_it_accepts_no_chunk` in
+`crates/cli/tests/cluster/interface/memory_budgets.rs`, and `closes_a_connection_only_while_it_accepts_no_byte` in
 `crates/gateway/src/response_charge.rs`.
+
+**A regression.** A model's independent test found that a client which read 10 KB/s lost its response after 60 s. Progress
+was the next chunk that the kernel took, and it takes none until a third of its 4 MB buffer is free. Progress is now the
+count of acknowledged bytes, which is compared once in each timeout.

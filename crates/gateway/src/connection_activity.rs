@@ -2,6 +2,7 @@
 //! they hold an unread response.
 
 use std::{
+    os::fd::RawFd,
     sync::{Arc, Mutex, Weak},
     time::Duration,
 };
@@ -19,12 +20,14 @@ pub(crate) struct ConnectionActivity {
     /// Of the HTTP request in progress.
     token_hash: Mutex<Option<Digest>>,
     closed: Notify,
+    /// Of the connection's socket.
+    pub(crate) descriptor: RawFd,
 }
 
 impl ConnectionActivity {
-    pub(crate) fn new() -> Arc<Self> {
+    pub(crate) fn new(descriptor: RawFd) -> Arc<Self> {
         let (token_hash, closed) = Default::default();
-        Arc::new(Self { active_at: Instant::now().into(), token_hash, closed })
+        Arc::new(Self { active_at: Instant::now().into(), token_hash, closed, descriptor })
     }
 
     pub(crate) fn begin_request(activity: &Weak<Self>) -> Option<Arc<Self>> {

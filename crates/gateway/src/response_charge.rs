@@ -10,18 +10,19 @@ use axum::{
 use bytes::Bytes;
 use futures_util::stream;
 use tailfold_fair_limit::{FairPermit, Requester, UNCHARGED_BYTES};
-use tokio::{sync::watch, time::timeout};
+use tailfold_transport::count_acknowledged_bytes;
+use tokio::{sync::oneshot, time::timeout};
 
 use crate::{connection_activity::ConnectionActivity, error::ApiError, node::Gateway};
 
-/// A connection that accepts no chunk of a charged response for this long is closed.
+/// A connection that accepts no byte of a charged response for this long is closed.
 const WRITE_TIMEOUT: Duration = Duration::from_secs(60);
 const CHUNK_BYTES: usize = 64 << 10;
 
 struct ChargedBytes {
     bytes: Bytes,
     _permit: FairPermit,
-    _progress: watch::Sender<()>,
+    _written: oneshot::Sender<()>,
 }
 
 impl AsRef<[u8]> for ChargedBytes {
@@ -67,22 +68,21 @@ fn create_charged_body(
     permit: FairPermit,
     activity: Weak<ConnectionActivity>,
 ) -> Body {
-    let (progress, mut progress_receiver) = watch::channel(());
+    let (sender, mut written) = oneshot::channel();
+    // The kernel accepts more only after it has sent a third of its buffer, which holds megabytes.
     tokio::spawn(async move {
-        let result = loop {
-            match timeout(WRITE_TIMEOUT, progress_receiver.changed()).await {
-                Ok(Ok(())) => {}
-                result => break result,
+        let count_bytes = || count_acknowledged_bytes(activity.upgrade()?.descriptor);
+        let mut previous_bytes = count_bytes();
+        while timeout(WRITE_TIMEOUT, &mut written).await.is_err() {
+            let acknowledged_bytes = count_bytes();
+            if std::mem::replace(&mut previous_bytes, acknowledged_bytes) == acknowledged_bytes {
+                activity.upgrade().inspect(|activity| activity.close_connection());
+                return;
             }
-        };
-        if let (Err(_), Some(activity)) = (result, activity.upgrade()) {
-            activity.close_connection();
         }
     });
-    let mut bytes =
-        Bytes::from_owner(ChargedBytes { bytes, _permit: permit, _progress: progress.clone() });
+    let mut bytes = Bytes::from_owner(ChargedBytes { bytes, _permit: permit, _written: sender });
     Body::from_stream(stream::iter(std::iter::from_fn(move || {
-        progress.send_replace(());
         let chunk = bytes.split_to(bytes.len().min(CHUNK_BYTES));
         (!chunk.is_empty()).then_some(Ok::<_, Infallible>(chunk))
     })))
@@ -90,9 +90,14 @@ fn create_charged_body(
 
 #[cfg(test)]
 mod tests {
-    use std::sync::Arc;
+    use std::{
+        io::{Read, Write},
+        net::{TcpListener, TcpStream},
+        os::fd::AsRawFd,
+        sync::Arc,
+    };
 
-    use futures_util::{FutureExt, StreamExt};
+    use futures_util::FutureExt;
     use tailfold_protocol::memory::MemoryBudget;
     use tokio::time::{Instant, sleep};
 
@@ -100,20 +105,27 @@ mod tests {
     use crate::limits::Limits;
 
     #[tokio::test(start_paused = true)]
-    async fn closes_a_connection_only_while_it_accepts_no_chunk() {
+    async fn closes_a_connection_only_while_it_accepts_no_byte() {
         let limits = Limits::new(&MemoryBudget::new(64 << 20));
         let permit = limits.response_memory.create_permit(Requester::default());
-        let activity = ConnectionActivity::new();
-        let body = create_charged_body(vec![0; 1 << 20].into(), permit, Arc::downgrade(&activity));
-        let mut chunks = body.into_data_stream();
+        let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+        let mut client = TcpStream::connect(listener.local_addr().unwrap()).unwrap();
+        let mut socket = listener.accept().unwrap().0;
+        let activity = ConnectionActivity::new(socket.as_raw_fd());
+        // No chunk is taken, as while the kernel's buffer is full.
+        let _body = create_charged_body(vec![0; 1 << 20].into(), permit, Arc::downgrade(&activity));
         let mut eviction = Box::pin(activity.wait_until_evicted(Arc::default()));
         for _ in 0..4 {
-            sleep(WRITE_TIMEOUT / 2).await;
-            chunks.next().await.unwrap().unwrap();
+            sleep(WRITE_TIMEOUT * 3 / 4).await;
             assert!((&mut eviction).now_or_never().is_none());
+            socket.write_all(&[0]).unwrap();
+            client.read_exact(&mut [0]).unwrap();
+            // The reply carries the acknowledgement.
+            client.write_all(&[0]).unwrap();
+            socket.read_exact(&mut [0]).unwrap();
         }
         let read_at = Instant::now();
         eviction.await;
-        assert_eq!(read_at.elapsed(), WRITE_TIMEOUT);
+        assert!((WRITE_TIMEOUT..=2 * WRITE_TIMEOUT).contains(&read_at.elapsed()));
     }
 }

@@ -124,7 +124,7 @@ pub(crate) async fn serve_router(
             }
             result = listener.accept(), if connections.len() < max_connection_count => match result.and_then(|(socket, _)| socket.into_std()) {
                 Ok(socket) => {
-                    let activity = ConnectionActivity::new();
+                    let activity = ConnectionActivity::new(socket.as_raw_fd());
                     let handler = (services.clone(), Arc::downgrade(&activity));
                     let serving = serve_socket(socket, get_acceptor(), handler, shutdown.clone());
                     let eviction = activity.wait_until_evicted(limit_reached.clone());

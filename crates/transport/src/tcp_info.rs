@@ -35,6 +35,11 @@ pub fn measure_peer_silence(descriptor: RawFd) -> Option<Duration> {
         .then(|| Duration::from_millis(silence_ms.into()))
 }
 
+/// Returns the number of bytes that the peer's kernel has acknowledged.
+pub fn count_acknowledged_bytes(descriptor: RawFd) -> Option<u64> {
+    read_tcp_info(descriptor).map(|info| info.tcpi_bytes_acked)
+}
+
 /// What became of the bytes that were written to a socket.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum DeliveryState {
