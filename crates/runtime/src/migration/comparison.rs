@@ -16,6 +16,8 @@ const MAX_LOSS_COUNT: usize = 5;
 /// Deeper values are compared by their text, which bounds how often each byte is parsed.
 const MAX_DEPTH: usize = 64;
 const MAX_EXCERPT_BYTES: usize = 200;
+/// The relative difference between two sums of the same `f32` values that counts as rounding.
+const MAX_ROUNDING_ERROR: f64 = 1e-6;
 
 /// A bounded part of a state.
 #[derive(Clone, Debug)]
@@ -45,6 +47,20 @@ pub struct LostValue {
     pub field_path: String,
     pub before: Excerpt,
     pub after: Option<Excerpt>,
+}
+
+impl LostValue {
+    /// Returns whether the value is a float that has changed by rounding alone.
+    pub(super) fn is_rounding_error(&self) -> bool {
+        let (Excerpt::Json(before), Some(Excerpt::Json(after))) = (&self.before, &self.after)
+        else {
+            return false;
+        };
+        let texts = [before.get(), after.get()];
+        let [Ok(before), Ok(after)] = texts.map(str::parse::<f64>) else { return false };
+        texts.iter().any(|text| text.contains(['.', 'e']))
+            && (before - after).abs() <= MAX_ROUNDING_ERROR * before.abs().max(1.0)
+    }
 }
 
 /// A field name, which is copied only if it has an escape sequence.
@@ -101,6 +117,18 @@ pub fn list_losses(before: &[u8], after: &[u8], initial: Option<&[u8]>) -> Vec<L
     }
 }
 
+/// Returns the first few values of `before` that `after` has reset: to their value in `initial`, or in
+/// an entry of a map to zero or an empty value. That is how an import fills a field that it did not read.
+pub(super) fn list_resets(before: &[u8], after: &[u8], initial: Option<&[u8]>) -> Vec<LostValue> {
+    let mut comparison = Comparison::default();
+    if let (Ok(before), Ok(after)) = (serde_json::from_slice(before), serde_json::from_slice(after))
+    {
+        let initial = initial.and_then(|initial| serde_json::from_slice(initial).ok());
+        comparison.find_resets(before, after, initial);
+    }
+    comparison.losses
+}
+
 #[derive(Default)]
 struct Comparison {
     losses: Vec<LostValue>,
@@ -109,6 +137,33 @@ struct Comparison {
 }
 
 impl Comparison {
+    fn find_resets(&mut self, before: &RawValue, after: &RawValue, initial: Option<&RawValue>) {
+        if self.losses.len() >= MAX_LOSS_COUNT || before.get() == after.get() {
+            return;
+        }
+        let is_reset = match (initial, after.get()) {
+            (Some(initial), text) => initial.get() == text,
+            (None, "0" | "0.0" | "false" | "\"\"") => true,
+            (None, text) => is_empty_value(text.as_bytes()),
+        };
+        if is_reset {
+            return self.compare_values(before, Some(after), initial);
+        }
+        let depth = self.segments.len();
+        let initial = initial.map_or(Node::Object(BTreeMap::new()), |node| parse_node(node, depth));
+        if let (Node::Object(before), Node::Object(after), Node::Object(initial)) =
+            (parse_node(before, depth), parse_node(after, depth), initial)
+        {
+            for (name, before) in before {
+                let Some(after) = after.get(&name) else { continue };
+                let initial = initial.get(&name).copied();
+                self.segments.push((name.0.into_owned(), initial.is_some()));
+                self.find_resets(before, after, initial);
+                self.segments.pop();
+            }
+        }
+    }
+
     fn compare_child(
         &mut self,
         name: &str,

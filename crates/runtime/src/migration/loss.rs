@@ -19,7 +19,9 @@ use tailfold_module::format::Entry;
 use tailfold_protocol::version::FormatVersion;
 
 use super::{
-    LostValue, Migration, list_losses,
+    LostValue, Migration,
+    comparison::list_resets,
+    list_losses,
     order::{Reordering, build_probe, count_elements, list_reorderings},
 };
 use crate::{Program, RuntimeError, instance::Instance};
@@ -148,13 +150,36 @@ impl Migration<'_> {
             return Ok(Vec::new());
         };
         let after = self.query_json(target, imported)?;
-        if after.is_some_and(|after| list_losses(&before, &after, None).is_empty()) {
+        if after.as_ref().is_some_and(|after| list_losses(&before, after, None).is_empty()) {
             return Ok(Vec::new());
         }
-        let Ok(mut copy) = self.import_state(source, state, 0)? else { return Ok(Vec::new()) };
-        let Some(restored) = self.query_json(source, &mut copy)? else { return Ok(Vec::new()) };
+        // The source's import may be written for an earlier module's state, and drop a part of `state`.
+        let (restored, has_same_order) = match self.copy_state(source, state)? {
+            Some((mut copy, exported)) if list_losses(state, &exported, None).is_empty() => {
+                (self.query_json(source, &mut copy)?, exported == state)
+            }
+            _ => (after, false),
+        };
+        let Some(restored) = restored else { return Ok(Vec::new()) };
         let initial = self.query_json(source, &mut source.create_instance()?)?;
-        Ok(list_losses(&before, &restored, initial.as_deref()))
+        // Another order of a hash map changes what is derived from it, such as the winner of a tie.
+        let list_values = if has_same_order { list_losses } else { list_resets };
+        let mut losses = list_values(&before, &restored, initial.as_deref());
+        losses.retain(|loss| !loss.is_rounding_error());
+        Ok(losses)
+    }
+
+    /// Imports `state` into `program`, and returns the instance and its export unless either step fails.
+    fn copy_state(
+        &mut self,
+        program: &Program,
+        state: &[u8],
+    ) -> Result<Option<(Instance, Vec<u8>)>, RuntimeError> {
+        if !program.get_module().has_entry(Entry::ImportState) {
+            return Ok(None);
+        }
+        let Ok(mut instance) = self.import_state(program, state, 0)? else { return Ok(None) };
+        Ok(self.export_state(&mut instance)?.ok().map(|exported| (instance, exported)))
     }
 
     /// Returns `None` unless `instance`, which runs `program`, answers an empty query with JSON. Other
@@ -178,39 +203,54 @@ impl Migration<'_> {
         after: &[u8],
     ) -> Result<Option<LostValue>, RuntimeError> {
         let reorderings = list_reorderings(before, after);
-        for mut arrays in reorderings.chunk_by(|left, right| left.level == right.level) {
-            if self.are_sets(before, after, arrays)? {
-                continue;
+        if reorderings.is_empty() {
+            return Ok(None);
+        }
+        // The source decides about the arrays that it imports whole, and the target about the others.
+        let copy = self.copy_state(self.source, before)?.map(|(_, exported)| exported);
+        let [counts, copy_counts] =
+            [before, &copy.unwrap_or_default()].map(|state| count_elements(state, &reorderings));
+        let (source_arrays, target_arrays): (Vec<_>, Vec<_>) = reorderings
+            .into_iter()
+            .partition(|array| counts.get(&array.pattern) == copy_counts.get(&array.pattern));
+        for (program, state, arrays) in
+            [(self.source, before, source_arrays), (self.target, after, target_arrays)]
+        {
+            for mut arrays in arrays.chunk_by(|left, right| left.level == right.level) {
+                if self.are_sets(program, before, state, arrays)? {
+                    continue;
+                }
+                while arrays.len() > 1 {
+                    let (first, second) = arrays.split_at(arrays.len() / 2);
+                    arrays =
+                        if self.are_sets(program, before, state, first)? { second } else { first };
+                }
+                let initial = self.export_source_instance(self.source.create_instance()?)?;
+                return Ok(Some(arrays[0].describe_loss(initial.as_deref())));
             }
-            while arrays.len() > 1 {
-                let (first, second) = arrays.split_at(arrays.len() / 2);
-                arrays = if self.are_sets(before, after, first)? { second } else { first };
-            }
-            let initial = self.export_source_instance(self.source.create_instance()?)?;
-            return Ok(Some(arrays[0].describe_loss(initial.as_deref())));
         }
         Ok(None)
     }
 
-    /// Returns whether an import drops a repeated element from each of `arrays`, which have one level.
-    /// The source decides if it can import a state, and otherwise the target.
+    /// Returns whether `program` drops a repeated element from each of `arrays`, which have one level.
+    /// `state` has the elements that it keeps of the unchanged `before`.
     fn are_sets(
         &mut self,
+        program: &Program,
         before: &[u8],
-        after: &[u8],
+        state: &[u8],
         arrays: &[Reordering<'_>],
     ) -> Result<bool, RuntimeError> {
-        let (program, state) = match self.source.get_module().has_entry(Entry::ImportState) {
-            true => (self.source, before),
-            false => (self.target, after),
-        };
-        let Ok(mut instance) = self.import_state(program, &build_probe(before, arrays), 0)? else {
+        let Some((_, exported)) = self.copy_state(program, &build_probe(before, arrays))? else {
             return Ok(false);
         };
-        let Ok(exported) = self.export_state(&mut instance)? else { return Ok(false) };
-        let [count, full_count] =
-            [&exported, state].map(|text| count_elements(text, arrays[0].level));
-        Ok(count.is_some_and(|count| Some(count + arrays.len()) <= full_count))
+        let [mut counts, full_counts] = [&exported, state].map(|text| count_elements(text, arrays));
+        Ok(arrays.iter().all(|array| {
+            counts.get_mut(&array.pattern).is_some_and(|count| {
+                *count += 1;
+                Some(&*count) <= full_counts.get(&array.pattern)
+            })
+        }))
     }
 
     /// Migrates `state`, the export of a target instance with `memory_bytes`, back to the source, and

@@ -5,6 +5,7 @@
 
 use std::{
     collections::{HashMap, HashSet, VecDeque},
+    hash::{DefaultHasher, Hash, Hasher},
     ops::Range,
 };
 
@@ -12,10 +13,27 @@ use serde_json::value::RawValue;
 
 use super::comparison::{Excerpt, LostValue, Node, format_pointer, hash_values, parse_node};
 
+/// The hash of a path without its array indexes, which another order changes.
+#[derive(Clone, Copy, Default, PartialEq, Eq, Hash)]
+pub struct PathPattern(u64);
+
+impl PathPattern {
+    /// Appends the field `name`, or without one any element of an array.
+    fn append_segment(self, name: Option<&str>) -> Self {
+        let mut hasher = DefaultHasher::new();
+        (self, name).hash(&mut hasher);
+        Self(hasher.finish())
+    }
+}
+
+/// The number of elements in the arrays that match each pattern.
+pub type ElementCounts = HashMap<PathPattern, usize>;
+
 /// An array that has the same elements in another order after a migration.
 pub struct Reordering<'a> {
     /// The number of arrays that enclose it.
     pub level: usize,
+    pub pattern: PathPattern,
     /// Its first two elements before the migration.
     first_elements: [&'a RawValue; 2],
     segments: Vec<(String, bool)>,
@@ -53,7 +71,7 @@ pub fn list_reorderings<'a>(before: &'a [u8], after: &'a [u8]) -> Vec<Reordering
         && let (Ok(before), Ok(after)) =
             (serde_json::from_slice(before), serde_json::from_slice(after))
     {
-        search.visit_values(before, after, 0);
+        search.visit_values(before, after, 0, PathPattern::default());
     }
     search.found.sort_by_key(|array| (array.level, array.before.get().as_ptr()));
     search.found
@@ -66,21 +84,38 @@ struct Search<'a> {
 }
 
 impl<'a> Search<'a> {
-    fn visit_child(&mut self, name: &dyn ToString, pair: [&'a RawValue; 2], level: usize) {
+    fn visit_child(
+        &mut self,
+        name: &dyn ToString,
+        pair: [&'a RawValue; 2],
+        level: usize,
+        pattern: PathPattern,
+    ) {
         if pair[0].get() != pair[1].get() {
             self.segments.push((name.to_string(), false));
-            self.visit_values(pair[0], pair[1], level);
+            self.visit_values(pair[0], pair[1], level, pattern);
             self.segments.pop();
         }
     }
 
-    fn visit_values(&mut self, before: &'a RawValue, after: &'a RawValue, level: usize) {
+    fn visit_values(
+        &mut self,
+        before: &'a RawValue,
+        after: &'a RawValue,
+        level: usize,
+        pattern: PathPattern,
+    ) {
         let depth = self.segments.len();
         match (parse_node(before, depth), parse_node(after, depth)) {
             (Node::Object(old), Node::Object(new)) => {
                 for (name, old) in old {
                     if let Some(new) = new.get(&name) {
-                        self.visit_child(&name.0, [old, new], level);
+                        self.visit_child(
+                            &name.0,
+                            [old, new],
+                            level,
+                            pattern.append_segment(Some(&name.0)),
+                        );
                     }
                 }
             }
@@ -88,10 +123,18 @@ impl<'a> Search<'a> {
                 let (pairs, is_reordered) = pair_elements(&old, &new, depth + 1);
                 if is_reordered {
                     let (first_elements, segments) = ([old[0], old[1]], self.segments.clone());
-                    self.found.push(Reordering { level, first_elements, segments, before, after });
+                    self.found.push(Reordering {
+                        level,
+                        pattern,
+                        first_elements,
+                        segments,
+                        before,
+                        after,
+                    });
                 }
+                let pattern = pattern.append_segment(None);
                 for (index, new_index) in pairs.into_iter().enumerate() {
-                    self.visit_child(&index, [old[index], new[new_index]], level + 1);
+                    self.visit_child(&index, [old[index], new[new_index]], level + 1, pattern);
                 }
             }
             _ => {}
@@ -150,21 +193,41 @@ pub fn build_probe(state: &[u8], arrays: &[Reordering<'_>]) -> Vec<u8> {
     probe
 }
 
-/// Returns the number of elements in the arrays of `state` at `level`, or `None` if it is not JSON.
-pub fn count_elements(state: &[u8], level: usize) -> Option<usize> {
-    fn count_in_value(value: &RawValue, depth: usize, level: usize) -> usize {
+/// Counts the elements of `state` for the patterns of `arrays`. Omits a pattern that no array matches.
+pub fn count_elements(state: &[u8], arrays: &[Reordering<'_>]) -> ElementCounts {
+    fn visit_arrays(
+        value: &RawValue,
+        depth: usize,
+        pattern: PathPattern,
+        record_length: &mut dyn FnMut(PathPattern, usize),
+    ) {
         match parse_node(value, depth) {
-            Node::Scalar(_) => 0,
-            Node::Array(elements) if level == 0 => elements.len(),
+            Node::Scalar(_) => {}
             Node::Array(elements) => {
-                elements.iter().map(|child| count_in_value(child, depth + 1, level - 1)).sum()
+                record_length(pattern, elements.len());
+                let pattern = pattern.append_segment(None);
+                for element in elements {
+                    visit_arrays(element, depth + 1, pattern, record_length);
+                }
             }
             Node::Object(fields) => {
-                fields.values().map(|child| count_in_value(child, depth + 1, level)).sum()
+                for (name, field) in fields {
+                    let pattern = pattern.append_segment(Some(&name.0));
+                    visit_arrays(field, depth + 1, pattern, record_length);
+                }
             }
         }
     }
-    Some(count_in_value(serde_json::from_slice(state).ok()?, 0, level))
+    let patterns: HashSet<_> = arrays.iter().map(|array| array.pattern).collect();
+    let mut counts = ElementCounts::new();
+    if let Ok(state) = serde_json::from_slice(state) {
+        visit_arrays(state, 0, PathPattern::default(), &mut |pattern, length| {
+            if patterns.contains(&pattern) {
+                *counts.entry(pattern).or_default() += length;
+            }
+        });
+    }
+    counts
 }
 
 #[cfg(test)]
@@ -194,6 +257,7 @@ mod tests {
         let arrays = list_reorderings(before, br#"{"z":[7,8,{"$some":1}],"a":[2,10]}"#);
         let expected = "{\"z\":[\r{\"$some\":1},\r{\"$some\":1},8],\"a\":[10,10]}";
         assert_eq!(build_probe(before, &arrays), expected.as_bytes());
-        assert_eq!([0, 1].map(|level| count_elements(before, level)), [Some(5), Some(0)]);
+        let counts = count_elements(before, &arrays);
+        assert_eq!([0, 1].map(|index| counts[&arrays[index].pattern]), [3, 2]);
     }
 }

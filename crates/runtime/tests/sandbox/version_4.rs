@@ -42,11 +42,7 @@ fn another_order_is_a_loss_unless_the_array_is_a_set() {
         (FormatVersion::V3, "$export_list", swap_both, None),
     ] {
         let source = build_array_module("", export);
-        let expected = expected_path.map_or(MigrationVerdict::Migrated, |path| {
-            MigrationVerdict::ChangedState {
-                reason: format!("values are lost or changed in {path}"),
-            }
-        });
+        let expected = build_verdict(expected_path);
         // Without an import in the source, the target tells sets from lists.
         for source in [source.replace(r#"(export "import_state")"#, ""), source] {
             let limits = create_limits(version);
@@ -146,4 +142,109 @@ fn a_guest_that_reaches_its_own_maximum_reports_an_exceeded_limit() {
     let mut workload = Workload::new(&program).unwrap();
     let reasons = [&b"grow"[..], b""].map(|data| apply_data(&mut workload, data).unwrap_err());
     assert_eq!(reasons, ["memory limit exceeded: limit_bytes=65536", "tailfold:out-of-memory"]);
+}
+
+#[test]
+fn the_target_identifies_the_sets_that_the_source_does_not_import() {
+    let (swap_ids, swap_pair) = ("(call $swap (i32.const 8))", "(call $swap (i32.const 21))");
+    // These overwrite elements with spaces.
+    let drop_ids = "(i32.store16 (i32.const 8) (i32.const 0x2020))
+        (i32.store8 (i32.const 10) (i32.const 0x20))";
+    let drop_one_id = "(i32.store16 (i32.const 9) (i32.const 0x2020))";
+    let drop_pair = "(i32.store16 (i32.const 21) (i32.const 0x2020))
+        (i32.store8 (i32.const 23) (i32.const 0x20))";
+    for (source_body, import_body, expected_path) in [
+        ("unreachable", swap_ids, None),
+        ("unreachable", swap_pair, Some("/pair")),
+        (drop_ids, swap_ids, None),
+        (drop_one_id, swap_pair, Some("/pair")),
+        // The source still shows that `ids` is a list.
+        (drop_pair, swap_ids, Some("/ids")),
+    ] {
+        let limits = create_limits(FormatVersion::V4);
+        let source = load_deployment(build_array_module(source_body, "$export_list"), 1, limits);
+        let target = load_deployment(build_array_module(import_body, "$export_set"), 2, limits);
+        let verdict = Workload::new(&source).unwrap().migrate_to(&target).unwrap();
+        assert_eq!(verdict, build_verdict(expected_path), "{source_body} {import_body}");
+    }
+}
+
+fn build_verdict(lost_path: Option<&str>) -> MigrationVerdict {
+    lost_path.map_or(MigrationVerdict::Migrated, |path| MigrationVerdict::ChangedState {
+        reason: format!("values are lost or changed in {path}"),
+    })
+}
+
+/// An export and an answer of `query`.
+type View<'a> = [&'a str; 2];
+
+/// Migrates from a module that shows `before` after an input and `restored` after an import, to one
+/// that shows `after`. The initial answer is `{"sum":0.0,"best":null,"items":{},"held":0}`.
+fn migrate_views(before: View<'_>, restored: View<'_>, after: View<'_>) -> MigrationVerdict {
+    let load_module = |id, imported: View<'_>| {
+        let initial = ["{}", r#"{"sum":0.0,"best":null,"items":{},"held":0}"#];
+        let mut data = String::new();
+        for (index, text) in [initial, before, imported].concat().into_iter().enumerate() {
+            data += &format!("(data (i32.const {}) {:?})", index * 100, format!("{text:100}"));
+        }
+        let source = build_module(&format!(
+            r#"{data} (global $at (mut i32) (i32.const 0))
+            (func (export "apply") (param i32 i64 i64) (global.set $at (i32.const 200)))
+            (func (export "import_state") (param i32) (global.set $at (i32.const 400)))
+            (func (export "export_state") (call $emit (global.get $at) (i32.const 100)))
+            (func (export "query") (param i32)
+              (call $emit (i32.add (global.get $at) (i32.const 100)) (i32.const 100)))
+            (global i32 (i32.const {id}))"#
+        ));
+        load_deployment(source, id, create_limits(FormatVersion::V4))
+    };
+    let mut workload = Workload::new(&load_module(1, restored)).unwrap();
+    apply_data(&mut workload, b"input").unwrap();
+    workload.migrate_to(&load_module(2, after)).unwrap()
+}
+
+const STATE: &str = r#"{"x":1,"y":2}"#;
+const REORDERED_STATE: &str = r#"{"y":2,"x":1}"#;
+
+#[test]
+fn an_answer_that_depends_on_the_order_of_a_map_is_no_loss() {
+    for (state, before, after, expected_path) in [
+        (REORDERED_STATE, r#"{"sum":14.750000000000002}"#, r#"{"sum":14.75}"#, None),
+        (STATE, r#"{"sum":14.750000000000002}"#, r#"{"sum":14.75}"#, None),
+        (REORDERED_STATE, r#"{"best":{"id":1}}"#, r#"{"best":{"id":0}}"#, None),
+        (REORDERED_STATE, r#"{"items":{"x":1}}"#, r#"{"items":{"y":1}}"#, None),
+        (STATE, r#"{"sum":14.76}"#, r#"{"sum":14.75}"#, Some("/sum")),
+        (REORDERED_STATE, r#"{"sum":1.5,"held":7}"#, r#"{"sum":1.4,"held":0}"#, Some("/held")),
+        (REORDERED_STATE, r#"{"items":{"x":1}}"#, r#"{"items":{}}"#, Some("/items")),
+        (REORDERED_STATE, r#"{"items":{"x":[7]}}"#, r#"{"items":{"x":[]}}"#, Some("/items")),
+    ] {
+        let verdict = migrate_views([STATE, before], [state, after], [state, after]);
+        assert_eq!(verdict, build_verdict(expected_path), "{state} {before} {after}");
+    }
+}
+
+#[test]
+fn a_value_that_only_the_import_of_the_source_drops_is_no_loss() {
+    let (before, restored) = ([STATE, r#"{"held":2}"#], [r#"{"x":1,"y":0}"#, r#"{"held":0}"#]);
+    for (answer, expected_path) in [(r#"{"renamed":2}"#, None), (r#"{"held":0}"#, Some("/held"))] {
+        assert_eq!(migrate_views(before, restored, [STATE, answer]), build_verdict(expected_path));
+    }
+}
+
+/// A known issue: the other order of the map could have changed the answer too.
+#[test]
+#[should_panic(expected = "the omitted summand is lost unnoticed")]
+fn an_omitted_summand_beside_a_hash_map_is_lost() {
+    let after = [REORDERED_STATE, r#"{"held":3}"#];
+    let verdict = migrate_views([STATE, r#"{"held":10}"#], after, after);
+    assert!(verdict != MigrationVerdict::Migrated, "the omitted summand is lost unnoticed");
+}
+
+/// A known issue: a sorted export hides that the import has changed the order of a hash map.
+#[test]
+#[should_panic(expected = "another winner of a tie counts as a loss")]
+fn a_tie_behind_a_sorted_export_is_no_loss() {
+    let after = [STATE, r#"{"best":"y"}"#];
+    let verdict = migrate_views([STATE, r#"{"best":"x"}"#], after, after);
+    assert!(verdict == MigrationVerdict::Migrated, "another winner of a tie counts as a loss");
 }

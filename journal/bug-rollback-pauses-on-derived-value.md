@@ -1,0 +1,23 @@
+# A rollback paused workloads whose query depends on the order of a hash map
+
+**Found by** a model's independent test of the fix in bug-migration-swaps-tuple-fields.md.
+
+**Symptom.** `query` summed the floats of a `HashMap`. A rollback between modules with the same state paused every
+workload: `/total_score: 14.750000000000002 -> 14.75`.
+
+**Cause.** The check took `query` for a function of the exported values. It also depends on their order in memory, as do
+the winner of a tie and a list of the largest entries.
+
+**Fix.** Every difference counts only if the old module's copy exports the same bytes. Otherwise a value counts if it is
+reset, as an import leaves a field that it did not read. The rounding of a float never counts, because an export may
+sort its map.
+
+**Rejected.** Importing twice to see which values vary: two orders often give the same sum, so some workloads would
+still pause.
+
+**What remains.** Beside a reordered map, an omitted value that `query` shows only in a sum or in an array passes
+(`an_omitted_summand_beside_a_hash_map_is_lost`, an expected failure). The dry run of `deploy` compares the answers too.
+If an export sorts a hash map and `query` breaks a tie by its order, the changed answer counts as a loss
+(`a_tie_behind_a_sorted_export_is_no_loss`, an expected failure).
+
+**Test.** `an_answer_that_depends_on_the_order_of_a_map_is_no_loss`.
