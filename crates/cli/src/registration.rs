@@ -7,7 +7,7 @@
 //! moved node, because the two would take the node's votes from each other without end.
 
 use std::{
-    net::{TcpStream, ToSocketAddrs},
+    net::{SocketAddr, TcpStream, ToSocketAddrs},
     os::unix::process::CommandExt,
     pin::pin,
     sync::Arc,
@@ -53,11 +53,14 @@ pub fn start_registration(config: &NodeConfig) -> anyhow::Result<()> {
     // A log node's own map is current, also if the log nodes in its file have been replaced.
     client_config.node.address_overrides.insert(node, location.0.clone());
     let client = Client::start(client_config)?;
+    let listen_address = config.listen_address.clone();
+    // This start waits until that address is free. If it then answers again, it leads to this process.
+    let copy_address: Option<String> = files::read_json(&copy_path).ok();
     if defers_to_live_node {
         let registered = probe_cluster_map(&client).and_then(|map| get_location(&map, node));
         let address = registered.map(|(address, _)| address).filter(|other| *other != location.0);
-        if let Some(address) = address.or_else(|| files::read_json(&copy_path).ok()) {
-            while address != location.0 && is_listening(&address) {
+        if let Some(address) = address.or(copy_address.clone()) {
+            while address != location.0 && open_connection(&address).is_some() {
                 tracing::warn!("a copy of {node} runs at {address}; stop one of the two");
                 std::thread::sleep(RETRY_INTERVAL);
             }
@@ -65,8 +68,14 @@ pub fn start_registration(config: &NodeConfig) -> anyhow::Result<()> {
         drop(std::fs::remove_file(&copy_path));
     }
     std::thread::spawn(move || {
+        let is_copy_running = |address: &str| {
+            defers_to_live_node
+                && copy_address.as_deref() != Some(address)
+                && open_connection(address)
+                    .is_some_and(|stream| !is_connected_to_listener(&stream, &listen_address))
+        };
         loop {
-            match update_location(&client, node, &location, defers_to_live_node) {
+            match update_location(&client, node, &location, is_copy_running) {
                 // A removed node is refused.
                 Ok(Registration::Unchanged) | Err(Error::PermissionDenied(_)) => return,
                 Ok(Registration::Updated) => break,
@@ -114,14 +123,14 @@ fn update_location(
     client: &Client,
     node: NodeId,
     location: &Location,
-    defers_to_live_node: bool,
+    is_copy_running: impl Fn(&str) -> bool,
 ) -> Result<Registration, Error> {
     let registered = get_location(&*block_on(client.fetch_cluster_map())?, node);
     let Some((previous_address, _)) = registered.filter(|registered| registered != location) else {
         return Ok(Registration::Unchanged);
     };
     let (address, zone) = location;
-    if defers_to_live_node && previous_address != *address && is_listening(&previous_address) {
+    if previous_address != *address && is_copy_running(&previous_address) {
         return Ok(Registration::Deferred(previous_address));
     }
     block_on(client.register_node(node, address, zone))?;
@@ -133,7 +142,18 @@ fn get_location(map: &ClusterMap, node: NodeId) -> Option<Location> {
     map.nodes.get(&node).map(|info| (info.address.clone(), info.zone.clone()))
 }
 
-fn is_listening(address: &str) -> bool {
+fn open_connection(address: &str) -> Option<TcpStream> {
     let mut addresses = address.to_socket_addrs().into_iter().flatten();
-    addresses.any(|address| TcpStream::connect_timeout(&address, PROBE_TIMEOUT).is_ok())
+    addresses.find_map(|address| TcpStream::connect_timeout(&address, PROBE_TIMEOUT).ok())
+}
+
+/// Returns whether `stream` ends at this machine's `listen_address`, without a proxy between them.
+fn is_connected_to_listener(stream: &TcpStream, listen_address: &str) -> bool {
+    let (Ok(local), Ok(peer)) = (stream.local_addr(), stream.peer_addr()) else { return false };
+    let is_local = peer.ip().is_loopback() || peer.ip() == local.ip();
+    let accepts_peer = |listener: SocketAddr| {
+        listener.port() == peer.port()
+            && (listener.ip() == peer.ip() || listener.ip().is_unspecified() && is_local)
+    };
+    listen_address.to_socket_addrs().into_iter().flatten().any(accepts_peer)
 }

@@ -446,3 +446,25 @@ async fn a_first_disk_that_is_put_back_names_the_later_map_and_resumes_by_an_ove
     ensure!(process_input(&path).await? == 1);
     Ok(())
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_reinstalled_log_node_does_not_take_its_own_listener_for_a_copy() -> Result<()> {
+    let _permit = acquire_cluster_permit().await;
+    let directory = tempfile::tempdir()?;
+    let mut cluster = start_small_cluster(&directory.path().join("cluster"))?;
+    let client = Client::connect(cluster.get_client_config()).await?;
+    let node = NodeId::new(Role::Log, 0);
+    let original = cluster.get_config(node)?.clone();
+    let registration_path = original.directory.join("registration.json");
+    let alias = original.advertised_address.replace("127.0.0.1", "localhost");
+    ensure!(alias != original.advertised_address);
+    for address in [alias, original.advertised_address] {
+        cluster.kill_node(node)?;
+        drop(fs::remove_file(&registration_path));
+        cluster.update_config(node, |config| config.advertised_address = address.clone())?;
+        cluster.start_node(node, &[])?;
+        let is_registered = async || client.get_cluster_map().nodes[&node].address == address;
+        wait_until(&format!("{address} is registered"), is_registered).await?;
+    }
+    Ok(())
+}
