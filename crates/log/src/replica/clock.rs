@@ -9,7 +9,7 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 use tailfold_protocol::{MonotonicTime, Timestamp, backup::Period, wait::SLOWDOWN_RESOLUTION};
 
-use super::clock_readings::{ClockReadings, MAX_UNCERTAINTY};
+use super::clock_readings::{ClockReadings, MAX_UNCERTAINTY, compute_distance};
 
 /// The most by which a time may be behind a clock that can be right, unless another clock confirms it.
 const MAX_UNCONFIRMED_LAG: Duration = Duration::from_secs(60);
@@ -83,11 +83,30 @@ impl GroupClock {
 
     /// Returns the time on which the clocks agree.
     ///
-    /// A host that boots while most nodes are unreachable trusts the reachable clocks if none of them
-    /// disagrees. Otherwise the first groups to return after a power loss would be behind by its duration.
-    fn compute_agreed_time(&self, readings: &ClockReadings) -> Option<Timestamp> {
-        let unanimous_time = readings.compute_unanimous_time().filter(|_| !self.has_seen_agreement);
-        readings.compute_certain_time().or(unanimous_time)
+    /// A host that boots while most nodes are unreachable trusts the reachable clocks. Otherwise the
+    /// first groups to return after a power loss would be behind by its duration.
+    fn compute_agreed_time(
+        &self,
+        now: MonotonicTime,
+        readings: &ClockReadings,
+    ) -> Option<Timestamp> {
+        let certain_time = readings.compute_certain_time();
+        if certain_time.is_some() || self.has_seen_agreement {
+            return certain_time;
+        }
+        let plausible_times = self.list_plausible_times(now, readings);
+        readings.compute_unanimous_time().or(readings.compute_prevailing_time(plausible_times))
+    }
+
+    /// Returns the known clocks, the latest first, except those that the reference proves wrong.
+    fn list_plausible_times<'a>(
+        &self,
+        now: MonotonicTime,
+        readings: &'a ClockReadings,
+    ) -> &'a [Timestamp] {
+        let min_time = self.extrapolate_time(now).unwrap_or_default();
+        let is_plausible = |time: &Timestamp| min_time.duration_since(*time) <= MAX_UNCONFIRMED_LAG;
+        &readings.times[..readings.times.partition_point(is_plausible)]
     }
 
     /// Returns the latest time that a majority of the clocks have reached, or `None` if the known
@@ -111,15 +130,22 @@ impl GroupClock {
         }
         let can_extrapolate = self.has_seen_agreement || readings.has_tried_all_nodes;
         let extrapolated_time = self.extrapolate_time(now).filter(|_| can_extrapolate);
-        let substitute = extrapolated_time.max(self.compute_agreed_time(readings))?;
+        let substitute = extrapolated_time.max(self.compute_agreed_time(now, readings))?;
         let time = readings.compute_with_substitute(substitute)?;
         let steady_time = self.agreed_reference.map(|reference| reference.compute_time(now));
         let confirms_substitute = |clock: &Timestamp| {
             let mut expected_times = steady_time.into_iter().chain([substitute]);
             expected_times.any(|time| compute_distance(*clock, time) <= MAX_UNCONFIRMED_LAG)
         };
+        // After a boot, a clock that continues from the power loss is as far behind as the reference.
+        let min_confirmation_count = if self.has_seen_agreement {
+            1
+        } else {
+            self.list_plausible_times(now, readings).len().div_ceil(2).max(1)
+        };
         let is_determined = readings.get_max_time()?.duration_since(time) <= MAX_UNCONFIRMED_LAG
-            || readings.times.iter().any(confirms_substitute)
+            || readings.times.iter().copied().filter(confirms_substitute).count()
+                >= min_confirmation_count
             || readings.compute_unanimous_time().is_some();
         let floor = self.floor.min(extrapolated_time.unwrap_or_default());
         // A process that has just started has no floor yet.
@@ -157,7 +183,7 @@ impl GroupClock {
         (self.reference, self.floor) = (self.reference.max(stored), floor);
         self.has_seen_agreement |= stored.is_some();
         self.update_slowdown(now, readings);
-        if let Some(time) = self.compute_agreed_time(readings) {
+        if let Some(time) = self.compute_agreed_time(now, readings) {
             self.record_agreed_time(now, time);
         }
         self.reference.filter(|_| self.has_seen_agreement)
@@ -171,10 +197,6 @@ impl GroupClock {
         self.agreed_reference = self.agreed_reference.or(stored);
         self.agreed_reference
     }
-}
-
-fn compute_distance(left: Timestamp, right: Timestamp) -> Duration {
-    Duration::from_micros(left.0.abs_diff(right.0))
 }
 
 #[cfg(test)]
@@ -215,7 +237,9 @@ mod tests {
         let disagreeing = create_readings(&[20, 20, 9], 9);
         assert!(clock.update_reference(NOW, &disagreeing, None, Timestamp::default()).is_none());
         assert_eq!(compute_hour(&clock, &[20, 20, 9], 9), None);
-        assert_eq!(compute_hour(&clock, &[20, 20, 5], 9), Some(5));
+        assert_eq!(compute_hour(&clock, &[20, 20, 5], 9), None);
+        assert_eq!(compute_hour(&clock, &[20, 5, 5], 9), Some(5));
+        assert_eq!(compute_hour(&clock, &[20, 5], 9), Some(5));
         assert_eq!(compute_hour(&clock, &[9, 9], 9), Some(9));
 
         let stored =
@@ -231,6 +255,35 @@ mod tests {
             assert_eq!(compute_hour(&clock, &[20, 20], 9), Some(9));
             assert_eq!(compute_hour(&clock, &[20; 5], 9), Some(20));
         }
+    }
+
+    /// Returns the hour after a boot, if the last commit was at hour 5.
+    fn compute_hour_after_boot(hours: &[i64], node_count: usize) -> Option<i64> {
+        let mut clock = GroupClock::default();
+        clock.record_committed_time(NOW, Timestamp(5 * HOUR_US));
+        let hour = compute_hour(&clock, hours, node_count);
+        clock.update_reference(NOW, &create_readings(hours, node_count), None, Timestamp(0));
+        assert_eq!(compute_hour(&clock, hours, node_count), hour);
+        hour
+    }
+
+    #[test]
+    fn one_wrong_clock_has_no_effect_after_a_boot_beside_dead_nodes() {
+        for wrong_hour in [1, 5, 7] {
+            assert_eq!(compute_hour_after_boot(&[9, 9, wrong_hour], 4), Some(9));
+            assert_eq!(compute_hour_after_boot(&[9, 9, 9, wrong_hour], 6), Some(9));
+        }
+        for node_count in 4..10 {
+            assert_eq!(compute_hour_after_boot(&[9, 9, 1], node_count), Some(9));
+            assert_eq!(compute_hour_after_boot(&[20, 9, 9], node_count), Some(9));
+        }
+        assert_eq!(compute_hour_after_boot(&[9, 1], 3), None);
+    }
+
+    #[test]
+    #[should_panic(expected = "the group has no time")]
+    fn two_right_clocks_of_five_outvote_one_that_continues_from_the_power_loss() {
+        assert_eq!(compute_hour_after_boot(&[9, 9, 5], 5).expect("the group has no time"), 9);
     }
 
     #[test]

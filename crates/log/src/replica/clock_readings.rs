@@ -73,4 +73,19 @@ impl ClockReadings {
             && max_time.duration_since(min_time) <= MAX_UNCERTAINTY;
         is_unanimous.then_some(min_time)
     }
+
+    /// Returns the time on which most of `plausible_times` agree, if a group could consist of them.
+    /// An earlier clock among them is outvoted only by half of all nodes, which cannot all be wrong.
+    pub fn compute_prevailing_time(&self, plausible_times: &[Timestamp]) -> Option<Timestamp> {
+        let half_count = self.node_count.div_ceil(2);
+        let time = *plausible_times.iter().take(half_count).next_back()?;
+        let min_count = self.voter_majority_count.max(plausible_times.len() / 2 + 1);
+        let agrees = |clock: &&Timestamp| compute_distance(**clock, time) <= MAX_UNCERTAINTY;
+        let is_prevailing = plausible_times.iter().filter(agrees).count() >= min_count;
+        (self.has_tried_all_nodes && is_prevailing).then_some(time)
+    }
+}
+
+pub(super) fn compute_distance(left: Timestamp, right: Timestamp) -> Duration {
+    Duration::from_micros(left.0.abs_diff(right.0))
 }

@@ -156,3 +156,21 @@ fn a_shard_that_boots_before_most_log_nodes_stamps_the_true_time() {
         other_nodes.try_for_each(|node| simulation.start_node(node))
     });
 }
+
+#[test]
+fn a_shard_that_boots_with_one_late_clock_beside_a_dead_node_stamps_the_true_time() {
+    for offset_us in [-YEAR_US, -2 * MINUTE_US] {
+        run_scenario(4, 3, |simulation, replicas| {
+            simulation.history.max_time_lag = CLOCK_TOLERANCE;
+            let log_nodes = simulation.list_log_nodes();
+            log_nodes.iter().for_each(|node| simulation.world.cut_power(*node));
+            simulation.run_for(120 * SECOND)?;
+            simulation.world.get_host(replicas[2]).clock_offset_us = offset_us;
+            replicas.iter().try_for_each(|node| simulation.start_node(*node))?;
+            simulation.run_for(5 * SECOND)?;
+            simulation.require_append_latency(2 * SECOND, 100)?;
+            let mut other_nodes = log_nodes.into_iter().filter(|node| !replicas.contains(node));
+            other_nodes.try_for_each(|node| simulation.start_node(node))
+        });
+    }
+}
