@@ -1,6 +1,9 @@
 //! The `tailfold node` commands with which an operator overrides a safety rule of replication.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    time::{Duration, Instant},
+};
 
 use anyhow::ensure;
 use futures_util::future::join_all;
@@ -11,6 +14,9 @@ use tailfold_protocol::{
 };
 
 use crate::output::{OutputArguments, print_note};
+
+const APPLY_TIMEOUT: Duration = Duration::from_secs(60);
+const APPLY_POLL_INTERVAL: Duration = Duration::from_millis(50);
 
 #[derive(clap::Args)]
 pub struct OverrideArguments {
@@ -119,6 +125,33 @@ async fn list_silent_groups(client: &Client, node: NodeId) -> anyhow::Result<BTr
     Ok(join_all(groups.map(probe_group)).await.into_iter().flatten().collect())
 }
 
+/// Waits until the replicas of `groups` on `node` have applied their present logs, which are then
+/// durable. A node before release 0.4 does not report the end of its log.
+async fn wait_until_applied(
+    client: &Client,
+    node: NodeId,
+    groups: &[GroupId],
+) -> anyhow::Result<()> {
+    let (deadline, mut end_indexes) = (Instant::now() + APPLY_TIMEOUT, BTreeMap::new());
+    loop {
+        let status = client.fetch_log_node_status(node).await?;
+        let mut replicas = status.lanes.iter().flat_map(|lane| &lane.replicas).collect::<Vec<_>>();
+        replicas.retain(|replica| {
+            let last_index = replica.last_position.map(|position| position.index);
+            let end_index = *end_indexes.entry(replica.group).or_insert(last_index);
+            groups.contains(&replica.group) && Some(replica.applied_index) < end_index
+        });
+        let Some(replica) = replicas.first() else { return Ok(()) };
+        ensure!(
+            Instant::now() < deadline,
+            "{node} has not applied the override of group {} within {APPLY_TIMEOUT:?}; check \
+             `tailfold status`",
+            replica.group
+        );
+        tokio::time::sleep(APPLY_POLL_INTERVAL).await;
+    }
+}
+
 pub async fn force_sole_voter(
     client: &Client,
     arguments: OverrideArguments,
@@ -130,6 +163,7 @@ pub async fn force_sole_voter(
     };
     let groups = arguments.select_groups(client, "leaderless", is_leaderless).await?;
     check_results(&groups, client.force_sole_voter_in(arguments.node, &groups).await)?;
+    wait_until_applied(client, arguments.node, &groups).await?;
     output.print_result(&json!({ "overridden_groups": groups }), |_| {
         format!(
             "{} is now the only voter of {} groups. Empty the data directories of the lost nodes \

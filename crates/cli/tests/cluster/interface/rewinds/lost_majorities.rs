@@ -5,6 +5,7 @@ use std::time::Duration;
 use rustix::process::Signal;
 use tailfold_client::Client;
 use tailfold_protocol::{GroupId, NodeId, Role, records::AppendRecord};
+use tailfold_storage::fs::FAULT_FILE_VARIABLE;
 
 use super::{Fixture, kill_caught_up_nodes, list_log_nodes};
 use crate::support::wait_until;
@@ -162,4 +163,30 @@ async fn an_override_directly_after_the_loss_covers_every_group() {
     for replica in status.lanes.iter().flat_map(|lane| &lane.replicas) {
         assert_eq!(replica.override_count, 1, "{replica:?}");
     }
+}
+
+#[tokio::test]
+async fn an_override_on_a_slow_disk_is_durable_when_the_command_returns() {
+    let directory = tempfile::tempdir().unwrap();
+    let fault_path = directory.path().join("fault.json");
+    let environment = vec![(FAULT_FILE_VARIABLE.into(), fault_path.clone().into())];
+    let mut fixture = Fixture::start_with(|options| options.environment = environment).await;
+    let nodes = list_log_nodes(&fixture);
+    let survivor = nodes[2].0;
+    kill_caught_up_nodes(&mut fixture, &nodes[..2]).await;
+    std::fs::write(&fault_path, r#"{"write_delay_ms": 300}"#).unwrap();
+    let command = format!("node force-sole-voter {survivor} --accept-data-loss");
+    let has_succeeded = async || fixture.run_command(&command, "").await.status == 0;
+    wait_until("the override succeeds", has_succeeded).await.unwrap();
+    fixture.cluster.kill_node(survivor).unwrap();
+    std::fs::write(&fault_path, "{}").unwrap();
+    fixture.cluster.start_node(survivor, &[]).unwrap();
+    let client = Client::start(fixture.cluster.get_client_config()).unwrap();
+    let is_overridden = async || {
+        let Ok(status) = client.fetch_log_node_status(survivor).await else { return false };
+        let replicas = status.lanes.iter().flat_map(|lane| &lane.replicas);
+        replicas.filter(|replica| replica.override_count > 0).count()
+            == client.get_cluster_map().list_groups().count()
+    };
+    wait_until("every group has kept its override", is_overridden).await.unwrap();
 }
