@@ -22,3 +22,8 @@ subscription itself as the probe would restart a slow read of the archive for ev
 **Tests.** `a_subscription_fails_while_its_shard_is_frozen` and
 `an_isolated_gateway_ends_its_streams_only_if_another_can_serve` in
 `crates/cli/tests/cluster/interface/gateway_outages.rs`.
+
+**A regression.** A model's independent test found that streams ended just after a shared outage of 6 s: the other
+gateway was ready before this one's next round showed the recovery. A stream now ends only if its gateway is still
+isolated two rounds after the probe. Test: `a_stream_outlasts_short_outages_that_both_gateways_share`. If no other gateway
+answers, a shared outage looks like a partition, and the stream still ends with a retryable error.

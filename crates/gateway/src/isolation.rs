@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use futures_util::{Stream, StreamExt, stream};
+use futures_util::{FutureExt, Stream, StreamExt, stream};
 use tailfold_protocol::{Error, GroupId, kafka::HEARTBEAT_INTERVAL};
 
 use crate::{error::ApiError, node::Gateway, status::probe_gateways};
@@ -40,11 +40,14 @@ impl IsolationWatch {
         let gateway = &self.gateway;
         loop {
             gateway.presence.wait_for_isolation(&self.shards).await;
-            if !gateway.peer_probe.run_shared(is_outage_shared(gateway)).await {
+            let is_shared = gateway.peer_probe.run_shared(is_outage_shared(gateway)).await;
+            // A peer is also ready at the end of a shared outage, which only a later round shows.
+            tokio::time::sleep(2 * HEARTBEAT_INTERVAL).await;
+            let is_isolated = gateway.presence.wait_for_isolation(&self.shards).now_or_never();
+            if !is_shared && is_isolated.is_some() {
                 let cause = "the gateway is cut off from a shard; reconnect to another gateway";
                 return Error::Unavailable(cause.into()).into();
             }
-            tokio::time::sleep(HEARTBEAT_INTERVAL).await;
         }
     }
 }

@@ -162,3 +162,18 @@ async fn a_bulk_call_returns_its_receipts_when_its_shard_fails() {
     let text = response.text().await.unwrap();
     assert_eq!(text.lines().filter(|line| line.contains("\"offset\"")).count(), RECORD_COUNT);
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_stream_outlasts_short_outages_that_both_gateways_share() {
+    let fixture = Fixture::start_with(|options| options.gateway_count = 2).await;
+    let mut stream = fixture.open_stream("/v1/apps/echo/outputs?follow=true").await;
+    // The durations end an outage at different points of a gateway's probe of the other.
+    for duration_ms in [5000, 5700, 6400] {
+        signal_log_nodes(&fixture, Signal::STOP);
+        tokio::time::sleep(Duration::from_millis(duration_ms)).await;
+        signal_log_nodes(&fixture, Signal::CONT);
+        fixture.append("payment").await;
+        let line = stream.read_record().await.unwrap();
+        assert!(line.get("error").is_none(), "{line}");
+    }
+}
