@@ -8,8 +8,8 @@ deleted retried it without end, and stalled the shards that it led.
 
 **Cause.** Only the cluster's own backup could show that the source was deleted on purpose, and not merely unmounted.
 
-**Fix.** The peers are evidence too. The first node starts without replicas, and keeps its bootstrap marker until it
-receives a later cluster map; otherwise it exits after a minute. The second takes a refused file from its peers once one
+**Fix.** The peers are evidence too. The first node starts without replicas, and keeps its bootstrap marker until one
+of its groups shows a past election; otherwise it exits after a minute. The second takes a refused file from its peers once one
 announces that it has copied its files. Treating every refusal as a loss was rejected, because an unmounted source would
 mark the files of all replicas as damaged.
 

@@ -7,7 +7,7 @@ use tailfold_health::PeerView;
 use tailfold_protocol::{
     GroupId, NodeId,
     machine::{JobClass, Network},
-    replication::Membership,
+    replication::{GroupMessage, Membership, RaftBody},
 };
 use tailfold_storage::{GroupStore, StorageError, wal::Record};
 
@@ -47,10 +47,29 @@ impl Hosting {
     }
 }
 
+/// Returns whether the cluster's first map places `group` on this node.
+pub(super) fn is_initial_group(lane: &LaneInfo, group: GroupId) -> bool {
+    let placement = lane.node.config.initial_map.get_placement(group);
+    placement.is_some_and(|placement| placement.replicas.contains(&lane.get_node_id()))
+}
+
+/// Returns whether `message` shows that its group has had a leader. A new group's log ends at its membership.
+pub(super) fn shows_past_election(message: &GroupMessage) -> bool {
+    let GroupMessage::Raft { message, .. } = message else { return false };
+    match &message.body {
+        RaftBody::Vote(request) => request.last_position.index > request.version.index,
+        RaftBody::VoteResponse(_) => false,
+        _ => true,
+    }
+}
+
 impl Lane {
     /// Starts to create each replica that the placement assigns to this lane and that is absent.
     pub(super) fn create_placed_replicas(&mut self) {
         let lane = &mut self.state;
+        if lane.info.node.is_awaiting_cluster() {
+            return;
+        }
         for group in lane.info.map.list_shards().chain([GroupId::METADATA]) {
             if lane.info.is_assigned(group)
                 && lane.info.get_placement(group).contains(&lane.info.get_node_id())

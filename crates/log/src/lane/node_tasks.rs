@@ -12,8 +12,8 @@ use tailfold_protocol::{
 };
 use tailfold_service::Session;
 
-use super::{Lane, pending_job::PendingJob};
-use crate::node::NodeError;
+use super::{Lane, hosting::is_initial_group, pending_job::PendingJob};
+use crate::{lane_io::LaneInfo, node::NodeError};
 
 const DISK_CHECK_TICKS: u64 = 4;
 /// A node that awaits its cluster then exits, and repeats its restore at its next start.
@@ -28,17 +28,17 @@ pub struct NodeTasks {
     job: Option<PendingJob<Result<Option<u64>, NodeError>>>,
     stored_map_version: u64,
     has_removed_marker: bool,
-    /// Whether the node could not restore its replicas, and has no sign yet that its cluster has run.
-    is_awaiting_cluster: bool,
     archive_probe: tailfold_backup::ArchiveProbe,
 }
 
-impl Lane {
-    /// Keeps the bootstrap marker until a later map shows that the cluster has run.
-    pub(crate) fn await_cluster(&mut self) {
-        self.tasks.is_awaiting_cluster = true;
-    }
+/// Returns whether a later map places none of the groups that this node would restore on it.
+fn has_left_initial_groups(lane: &LaneInfo) -> bool {
+    let is_placed = |group| lane.get_placement(group).contains(&lane.get_node_id());
+    lane.map.version > lane.node.config.initial_map.version
+        && !lane.map.list_groups().any(|group| is_initial_group(lane, group) && is_placed(group))
+}
 
+impl Lane {
     pub(super) fn tick_node_tasks(&mut self, network: &mut dyn Network) -> Result<(), NodeError> {
         self.maintain_data_directory()?;
         self.probe_archive();
@@ -120,9 +120,11 @@ impl Lane {
             Some(Err(error)) => tracing::debug!(%error, "cannot maintain the data directory"),
             None => {}
         }
-        tasks.is_awaiting_cluster &=
-            lane.info.map.version <= lane.info.node.config.initial_map.version;
-        if tasks.is_awaiting_cluster && self.tick_count >= JOIN_TIMEOUT_TICKS {
+        if lane.info.node.is_awaiting_cluster() && has_left_initial_groups(&lane.info) {
+            lane.info.node.set_awaiting_cluster(false);
+        }
+        let is_awaiting_cluster = lane.info.node.is_awaiting_cluster();
+        if is_awaiting_cluster && self.tick_count >= JOIN_TIMEOUT_TICKS {
             return Err(NodeError::MissingSource);
         }
         let map = Some(lane.info.map.clone()).filter(|map| map.version != tasks.stored_map_version);
@@ -133,7 +135,7 @@ impl Lane {
         }
 
         let should_remove_marker = !tasks.has_removed_marker
-            && !tasks.is_awaiting_cluster
+            && !is_awaiting_cluster
             && lane.writes.are_initial_records_durable();
         tasks.has_removed_marker |= should_remove_marker;
         let node = lane.info.node.clone();

@@ -14,7 +14,10 @@ use tailfold_protocol::{
 };
 use tailfold_service::Session;
 
-use super::Lane;
+use super::{
+    Lane,
+    hosting::{is_initial_group, shows_past_election},
+};
 use crate::replica::Replica;
 
 /// A peer that sends requests and leaves this much of their responses unread is disconnected.
@@ -236,6 +239,12 @@ impl Lane {
             (Some(replica), message) => {
                 replica.check_later_override(&lane.info);
                 replica.handle_peer_message(&lane.info, &mut lane.peers, peer, message)
+            }
+            // A first election needs every node, so a past one shows that this is not the node's first start.
+            (None, message) if lane.info.node.is_awaiting_cluster() => {
+                if is_initial_group(&lane.info, group) && shows_past_election(&message) {
+                    lane.info.node.set_awaiting_cluster(false);
+                }
             }
             (None, message) => {
                 let reply = answer_for_absent_replica(&self.hosting.get_tombstone(group), message);

@@ -41,6 +41,9 @@ pub struct NodeState {
     pub input_rate: tailfold_health::NodeInputRate,
     /// The size of the entries before their checkpoints that all replicas keep in memory.
     pub log_tail_bytes: AtomicU64,
+    /// Whether the node could not restore its replicas, and has no sign yet that their groups have run.
+    /// It then creates no replica and answers for none, so its next start can still restore them.
+    is_awaiting_cluster: AtomicBool,
     map: Mutex<Arc<ClusterMap>>,
     map_version: AtomicU64,
     stored_application_count: AtomicUsize,
@@ -73,6 +76,7 @@ impl NodeState {
             clock_samples: SharedClockSamples::default(),
             input_rate: Default::default(),
             log_tail_bytes: AtomicU64::new(0),
+            is_awaiting_cluster: AtomicBool::new(false),
             map: Mutex::new(config.initial_map.clone()),
             map_version: AtomicU64::new(config.initial_map.version),
             stored_application_count: AtomicUsize::new(0),
@@ -84,6 +88,14 @@ impl NodeState {
             catching_up_until: AtomicU64::new(0),
             config,
         }
+    }
+
+    pub fn is_awaiting_cluster(&self) -> bool {
+        self.is_awaiting_cluster.load(Ordering::Relaxed)
+    }
+
+    pub fn set_awaiting_cluster(&self, is_awaiting: bool) {
+        self.is_awaiting_cluster.store(is_awaiting, Ordering::Relaxed);
     }
 
     /// Returns the newest map unless it has `version`. Its version can be lower if its rank is higher.

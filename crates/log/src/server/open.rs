@@ -129,6 +129,11 @@ pub fn open_node(
     }
 
     let node = Arc::new(NodeState::new(config, &resources, directory, wal));
+    if is_initial.is_none() {
+        node.set_awaiting_cluster(true);
+        // An interrupted restore can have left directories.
+        groups.clear();
+    }
     node.publish_map(&map);
     node.record_stored_map(&map);
     node.measure_disk_space()?;
@@ -145,9 +150,6 @@ pub fn open_node(
         lanes.push(move || {
             let mut lane = Lane::open(id, node, executor, lane_groups, seed)?;
             records.into_iter().for_each(|records| lane.submit_initial_records(records));
-            if is_initial.is_none() {
-                lane.await_cluster();
-            }
             Ok(lane)
         });
     }

@@ -506,3 +506,43 @@ fn repeated_requests_for_a_verification_do_not_restart_its_pass() {
         time = status.restorable_period.unwrap().end;
     }
 }
+
+#[test]
+fn nodes_that_cannot_read_the_backup_at_their_first_start_restore_it_at_their_next() {
+    let mut scheduler = Scheduler::new(0);
+    let profile = Profile {
+        log_node_count: 6,
+        replica_count: 5,
+        shard_count: 6,
+        ..generate_profile(&mut scheduler)
+    };
+    let mut simulation = Simulation::start(profile, scheduler).unwrap();
+    simulation.require_progress().unwrap();
+    simulation.verify_histories().unwrap();
+    simulation.wait_for_backup();
+    let bucket = Bucket::new(simulation.get_bucket().copy_objects(), 0);
+    let point = simulation.check_restore(&bucket, prepare_restore(&bucket, None).unwrap()).unwrap();
+    simulation.create_restored_cluster(point).unwrap();
+
+    // The other nodes are a majority of the metadata group, but not of every shard.
+    let nodes = simulation.world.list_nodes(Role::Log).split_off(3);
+    let refusing_bucket = Bucket::new(Objects::new(), 1);
+    refusing_bucket.lock_faults().is_down = true;
+    for &node in &nodes {
+        simulation.world.kill_process(node);
+        simulation.get_bucket().lock_faults().substitutes.insert(node, refusing_bucket.clone());
+        let disk = &mut simulation.world.get_host(node).disk;
+        *disk = Default::default();
+        tailfold_log::write_bootstrap_marker(disk, DATA_DIRECTORY.as_ref()).unwrap();
+        simulation.start_node(node).unwrap();
+    }
+    simulation.run_for(MAX_STALL).unwrap();
+    simulation.get_bucket().lock_faults().substitutes.clear();
+    for node in nodes {
+        simulation.world.kill_process(node);
+        simulation.start_node(node).unwrap();
+        simulation.run_for(Duration::from_secs(4)).unwrap();
+    }
+    simulation.start_restored_service().unwrap();
+    simulation.verify_histories().unwrap();
+}
