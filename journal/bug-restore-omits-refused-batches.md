@@ -14,7 +14,6 @@ one of them fails and names it. Repeating the reads was rejected, because a refu
 For batches that neither a checkpoint nor `backup wait` has confirmed, a refusal and an earlier end of the cluster give
 the same responses, so no reader can tell them apart. The restore prints the time that it reaches.
 
-**Cost.** `backup wait` makes two more `PUT` requests for each group, and waits for a checkpoint upload that is in
-progress.
+**Cost.** `backup wait` makes two more `PUT` requests for each group.
 
 **Tests.** `a_restore_notices_that_the_batches_of_a_confirmed_time_seem_missing`, in the simulator.

@@ -1,6 +1,8 @@
 //! Schedules a leader's work on the backup apart from its batches. One job runs at a time, so no
-//! deletion overlaps a verification or a copy.
+//! deletion overlaps a verification or a copy. Only the index is also updated during an upload or a copy.
 
+#[cfg(test)]
+mod tests;
 mod worker;
 
 use std::{
@@ -34,6 +36,9 @@ pub(super) struct Maintenance {
     /// `None` while `job` owns it.
     worker: Option<Worker>,
     job: Option<(Task, Receiver<JobResult>)>,
+    /// Updates the index while `job` uploads or copies files. `None` while `index_job` owns it.
+    index_worker: Option<Worker>,
+    index_job: Option<Receiver<JobResult>>,
     /// The worker's report after its last job.
     report: Report,
     /// Cancels the worker's upload at the end of the leadership.
@@ -44,7 +49,7 @@ pub(super) struct Maintenance {
     unpublished_checkpoint: Option<CheckpointRef>,
     /// The size of the entries that this leader has uploaded since the last mark.
     entry_bytes: u64,
-    /// The index must name a batch that ends at or after this time.
+    /// The earliest time that was requested and is not indexed. The callers repeat their requests.
     index_time: Option<Timestamp>,
     /// A verification must start at or after this time.
     verification_time: Option<Timestamp>,
@@ -69,6 +74,8 @@ impl Maintenance {
         Self {
             worker: Some(Worker::new(Arc::downgrade(&guard))),
             job: None,
+            index_worker: None,
+            index_job: None,
             report: Report::default(),
             _guard: guard,
             mark: None,
@@ -87,7 +94,9 @@ impl Maintenance {
     }
 
     pub fn request_index(&mut self, time: Timestamp) {
-        self.index_time = self.index_time.max(Some(time));
+        let indexed_time = self.get_indexed_time();
+        let times = self.index_time.into_iter().chain([time]);
+        self.index_time = times.filter(|time| Some(*time) > indexed_time).min();
     }
 
     /// Returns the end of the restorable period in the index that this leader wrote last.
@@ -133,7 +142,10 @@ impl Maintenance {
     ) -> Option<LogIndex> {
         let config = store.get_storage().get_config();
         let restore_window = config.restore_window.max(tick.restore_window).min(tick.audit_horizon);
-        self.collect_job(tick.now.monotonic, store);
+        self.collect_index_job(tick.now.monotonic, store);
+        if self.index_job.is_none() {
+            self.collect_job(tick.now.monotonic, store);
+        }
         let published_number = batch.checkpoint.map(|checkpoint| checkpoint.number);
         self.unpublished_checkpoint.take_if(|uploaded| Some(uploaded.number) <= published_number);
         let interval = MAX_CHECKPOINT_INTERVAL
@@ -155,9 +167,10 @@ impl Maintenance {
         }
         let awaited_index =
             self.mark.map(|mark| mark.min_index).filter(|index| store.get_durable_index() < *index);
-        if self.job.is_none() {
+        if self.job.is_none() || self.index_worker.is_some() {
             let is_ready = |task: &Task| {
-                tick.now.monotonic >= self.tasks[*task as usize].not_before
+                (self.job.is_none() || *task == Task::UpdateIndex)
+                    && tick.now.monotonic >= self.tasks[*task as usize].not_before
                     && match task {
                         Task::UploadCheckpoint => self.mark.is_some() && awaited_index.is_none(),
                         task => self.has_work(
@@ -180,15 +193,25 @@ impl Maintenance {
                     first_batch: self.mark.map_or(0, |mark| mark.batch_number),
                     verification_time: self.verification_time.unwrap_or_default(),
                 };
-                let mut worker = self.worker.take().expect("no job is running");
-                let receiver = JobContext::spawn_job(store, move |context| {
-                    let result = worker.run_task(task, context, &arguments);
-                    (worker, result)
-                });
-                self.job = Some((task, receiver));
+                self.start_job(store, task, arguments);
             }
         }
         awaited_index
+    }
+
+    fn start_job(&mut self, store: &GroupStore, task: Task, arguments: JobArguments) {
+        let mut worker = self.worker.take().or(self.index_worker.take()).expect("a worker is idle");
+        if matches!(task, Task::UploadCheckpoint | Task::CopyObjects) {
+            self.index_worker.insert(Worker::default()).copy_index_state(&worker);
+        }
+        let receiver = JobContext::spawn_job(store, move |context| {
+            let result = worker.run_task(task, context, &arguments);
+            (worker, result)
+        });
+        match self.job {
+            None => self.job = Some((task, receiver)),
+            Some(_) => self.index_job = Some(receiver),
+        }
     }
 
     fn has_work(
@@ -220,9 +243,22 @@ impl Maintenance {
         }
     }
 
+    fn collect_index_job(&mut self, now: MonotonicTime, store: &GroupStore) {
+        let Some(Ok((mut worker, result))) = self.index_job.as_ref().map(Receiver::try_recv) else {
+            return;
+        };
+        let Report { index, periods, .. } = worker.take_report();
+        (self.report.index, self.report.periods) = (index, periods);
+        (self.index_worker, self.index_job) = (Some(worker), None);
+        self.record_result(now, store, Task::UpdateIndex, result);
+    }
+
     fn collect_job(&mut self, now: MonotonicTime, store: &GroupStore) {
         let Some((task, receiver)) = &self.job else { return };
         let (task, Ok((mut worker, result))) = (*task, receiver.try_recv()) else { return };
+        if let Some(index_worker) = self.index_worker.take() {
+            worker.copy_index_state(&index_worker);
+        }
         self.report = worker.take_report();
         (self.worker, self.job) = (Some(worker), None);
         self.is_checkpoint_requested |= self.report.needs_checkpoint;
@@ -235,6 +271,16 @@ impl Maintenance {
                 self.tasks[task as usize].error = None;
             }
         }
+        self.record_result(now, store, task, result);
+    }
+
+    fn record_result(
+        &mut self,
+        now: MonotonicTime,
+        store: &GroupStore,
+        task: Task,
+        result: Result<Duration, StorageError>,
+    ) {
         let state = &mut self.tasks[task as usize];
         if let (Err(error), None) = (&result, &state.error) {
             tracing::warn!(group = %store.get_group(), ?task, %error, "a backup job failed and will be retried");

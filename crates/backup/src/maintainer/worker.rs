@@ -131,6 +131,12 @@ impl Worker {
         Self { guard, ..Self::default() }
     }
 
+    /// Copies all that `Task::UpdateIndex` uses. Uploads and copies of files change none of it.
+    pub fn copy_index_state(&mut self, source: &Self) {
+        (self.report.index, self.expiry_time) = (source.report.index, source.expiry_time);
+        self.report.periods.clone_from(&source.report.periods);
+    }
+
     pub fn take_report(&mut self) -> Report {
         let report = self.report.clone();
         (self.report.uploaded_checkpoint, self.report.needs_checkpoint) = (None, false);
