@@ -35,6 +35,7 @@ struct SingleReplica {
     /// The start of the last round that committed every entry, and the time since then.
     committed_at: MonotonicTime,
     commit_delay: Duration,
+    is_disk_full: bool,
 }
 
 impl Consensus for SingleReplica {
@@ -102,7 +103,7 @@ impl Consensus for SingleReplica {
     }
 
     fn find_full_disk(&self) -> Option<NodeId> {
-        None
+        self.is_disk_full.then_some(LOG)
     }
 }
 
@@ -162,6 +163,10 @@ impl LogNode {
         self.held_jobs.get_or_insert_default();
         let checkpoint = Checkpoint { index: self.applied_index, ..Checkpoint::default() };
         self.shard.get_store().seal(checkpoint);
+    }
+
+    pub fn fill_disk(&mut self) {
+        self.consensus.is_disk_full = true;
     }
 
     pub fn resume_flushes(&mut self) {

@@ -44,3 +44,13 @@ fn only_the_dominant_writers_steps_wait_while_two_memtables_are_unflushed() {
     cluster.log.resume_flushes();
     cluster.finish_outputs();
 }
+
+#[test]
+fn steps_continue_while_a_full_disk_prevents_every_flush() {
+    for (sealed_count, has_neighbor) in [(3, false), (2, true)] {
+        let mut cluster = start_with_sealed_memtables(sealed_count, has_neighbor);
+        cluster.log.fill_disk();
+        cluster.finish_outputs();
+        assert_eq!(cluster.model.count_outputs("merchant"), 24);
+    }
+}

@@ -115,7 +115,11 @@ impl AgentQueue {
             return false;
         }
         let Credit { is_store_full, dominant_writer, .. } = *credit;
-        let store_limit = StoreLimit { is_store_full, dominant_writer };
+        // No flush succeeds on a full disk, where steps continue for as long as the memory lasts.
+        let store_limit = match credit.is_disk_full && !credit.isolation.is_memory_exhausted() {
+            true => StoreLimit::default(),
+            false => StoreLimit { is_store_full, dominant_writer },
+        };
         self.store_limit = store_limit;
         let (now, shares) = (credit.now, &credit.isolation.shares);
         self.divide_arrivals(credit.state);
