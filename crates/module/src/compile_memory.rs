@@ -2,7 +2,10 @@
 //!
 //! It compiles one function at a time, inside the node's process. Besides its instructions, it keeps a
 //! table for each local and each block result, with an entry for every basic block up to the last use.
+//! Each branch also passes the locals that its target block has changed as arguments.
 //! The constants are measured; see journal/bug-compilation-exhausts-memory.md.
+
+use std::ops::Range;
 
 use wasmparser::{BlockType, FunctionBody, Operator, Parser, Payload};
 
@@ -13,6 +16,32 @@ const BYTES_PER_OPERATOR: u64 = 1536;
 const BYTES_PER_TABLE_ENTRY: u64 = 4;
 /// For each basic block through which a local is live.
 const BYTES_PER_LIVE_BLOCK: u64 = 12;
+const BYTES_PER_BRANCH_ARGUMENT: u64 = 120;
+const BYTES_PER_INDIRECT_CALL: u64 = 40 << 10;
+/// The arguments of a target with fewer branches are not counted, which bounds the estimate's time.
+const MIN_COUNTED_BRANCHES: u64 = 32;
+
+/// A `block`, `if` or `loop`, or the function's body.
+#[derive(Default)]
+struct Construct {
+    value_count: u64,
+    is_loop: bool,
+    /// The branches that target it.
+    branch_count: u64,
+    operator_indexes: Range<usize>,
+}
+
+impl Construct {
+    /// Returns whether the local can differ between the branches, and be read after them.
+    fn has_argument(&self, local: &LiveRange) -> bool {
+        let Range { start, end } = self.operator_indexes;
+        let is_live = match self.is_loop {
+            true => local.first_access_index < start && start < local.last_read_index,
+            false => end < local.last_read_index,
+        };
+        is_live && local.first_access_index < end && start < local.last_write_index
+    }
+}
 
 /// The basic blocks in which a local is live.
 #[derive(Clone, Copy)]
@@ -21,6 +50,10 @@ struct LiveRange {
     last_block: u64,
     /// The outermost loop around the last access that begins after `first_block`.
     loop_index: Option<usize>,
+    /// Indexes of operators, or 0 without such an access.
+    first_access_index: usize,
+    last_read_index: usize,
+    last_write_index: usize,
 }
 
 /// Refuses an instrumented module with a function that exceeds [`MAX_COMPILE_BYTES`].
@@ -62,34 +95,60 @@ fn estimate_compile_bytes(
         BlockType::FuncType(index) => value_counts[index as usize],
     };
     let (mut size_bytes, mut block_count) = (0, 1);
-    // The value count of each open construct, and whether it is a loop.
-    let mut constructs = vec![(0, false)];
+    // The open constructs, and the closed ones with at least `MIN_COUNTED_BRANCHES`.
+    let (mut constructs, mut branch_targets) = (vec![Construct::default()], Vec::new());
+    let count_branch = |constructs: &mut [Construct], depth: u32| {
+        constructs[constructs.len() - 1 - depth as usize].branch_count += 1;
+    };
     // The first block and the index of each open loop, and the last block of each loop.
     let (mut open_loops, mut loop_ends) = (Vec::<(u64, usize)>::new(), Vec::new());
     let mut locals = std::collections::BTreeMap::<u32, LiveRange>::new();
-    for operator in body.get_operators_reader()? {
+    for (operator_index, operator) in body.get_operators_reader()?.into_iter().enumerate() {
+        let open_construct = |block_type, is_loop| Construct {
+            value_count: count_values(block_type),
+            is_loop,
+            branch_count: 0,
+            operator_indexes: operator_index..operator_index,
+        };
         size_bytes += BYTES_PER_OPERATOR;
         match operator? {
             Operator::Block { blockty } => {
-                constructs.push((count_values(blockty), false));
+                constructs.push(open_construct(blockty, false));
                 block_count += 1;
             }
             Operator::If { blockty } => {
-                constructs.push((count_values(blockty), false));
+                constructs.push(open_construct(blockty, false));
                 block_count += 3;
             }
             Operator::Loop { blockty } => {
-                constructs.push((count_values(blockty), true));
+                constructs.push(open_construct(blockty, true));
                 block_count += 2;
                 open_loops.push((block_count, loop_ends.len()));
                 loop_ends.push(block_count);
             }
-            Operator::BrIf { .. } => block_count += 1,
+            Operator::Br { relative_depth } => count_branch(&mut constructs, relative_depth),
+            Operator::BrIf { relative_depth } => {
+                count_branch(&mut constructs, relative_depth);
+                block_count += 1;
+            }
+            Operator::BrTable { targets } => {
+                size_bytes += u64::from(targets.len()) * BYTES_PER_OPERATOR;
+                for depth in targets.targets().chain([Ok(targets.default())]) {
+                    count_branch(&mut constructs, depth?);
+                }
+            }
+            Operator::CallIndirect { .. } | Operator::ReturnCallIndirect { .. } => {
+                size_bytes += BYTES_PER_INDIRECT_CALL;
+            }
             Operator::End => {
-                let (value_count, is_loop) = constructs.pop().expect("the module is valid");
-                size_bytes += value_count * block_count * BYTES_PER_TABLE_ENTRY;
-                if let Some((_, index)) = open_loops.pop_if(|_| is_loop) {
+                let mut construct = constructs.pop().expect("the module is valid");
+                size_bytes += construct.value_count * block_count * BYTES_PER_TABLE_ENTRY;
+                if let Some((_, index)) = open_loops.pop_if(|_| construct.is_loop) {
                     loop_ends[index] = block_count;
+                }
+                construct.operator_indexes.end = operator_index;
+                if construct.branch_count >= MIN_COUNTED_BRANCHES {
+                    branch_targets.push(construct);
                 }
             }
             operator @ (Operator::LocalGet { local_index }
@@ -97,12 +156,23 @@ fn estimate_compile_bytes(
             | Operator::LocalTee { local_index }) => {
                 let is_read = matches!(operator, Operator::LocalGet { .. });
                 let first_block = if is_read { 0 } else { block_count };
-                let new_range = LiveRange { first_block, last_block: 0, loop_index: None };
+                let new_range = LiveRange {
+                    first_block,
+                    last_block: 0,
+                    loop_index: None,
+                    first_access_index: operator_index,
+                    last_read_index: 0,
+                    last_write_index: 0,
+                };
                 let range = locals.entry(local_index).or_insert(new_range);
                 let outer_count =
                     open_loops.partition_point(|(start, _)| *start <= range.first_block);
                 range.loop_index = open_loops.get(outer_count).map(|(_, index)| *index);
                 range.last_block = block_count;
+                match is_read {
+                    true => range.last_read_index = operator_index,
+                    false => range.last_write_index = operator_index,
+                }
             }
             _ => {}
         }
@@ -111,5 +181,13 @@ fn estimate_compile_bytes(
         let last_block = range.loop_index.map_or(range.last_block, |index| loop_ends[index]);
         last_block * BYTES_PER_TABLE_ENTRY + (last_block - range.first_block) * BYTES_PER_LIVE_BLOCK
     });
-    Ok(size_bytes + local_sizes.sum::<u64>())
+    size_bytes += local_sizes.sum::<u64>();
+    for target in branch_targets {
+        if size_bytes > MAX_COMPILE_BYTES {
+            break;
+        }
+        let argument_count = locals.values().filter(|local| target.has_argument(local)).count();
+        size_bytes += target.branch_count * argument_count as u64 * BYTES_PER_BRANCH_ARGUMENT;
+    }
+    Ok(size_bytes)
 }

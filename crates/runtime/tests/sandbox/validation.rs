@@ -159,3 +159,46 @@ fn refuses_a_function_whose_compilation_would_exhaust_the_memory() {
     let divided = build_guest(&choice.repeat(500), 20);
     RUNTIME.prepare_module(divided.as_ref(), &GuestLimits::SMALL).unwrap();
 }
+
+#[test]
+fn counts_branch_arguments_and_indirect_calls_as_compilation_memory() {
+    let build_body = |local_count, branches: &str| {
+        let for_each_local = |format_access: fn(u32) -> String| {
+            String::from_iter((1..=local_count).map(format_access))
+        };
+        let writes =
+            for_each_local(|index| format!("(local.set {index} (i32.load (local.get 0)))"));
+        let reads =
+            for_each_local(|index| format!("(i32.store (local.get 0) (local.get {index}))"));
+        let locals = "(local i32)".repeat(local_count as usize);
+        format!("{locals} (block (br_if 0 (local.get 0)) {writes} {branches}) {reads}")
+    };
+    let build_table =
+        |entry_count| format!("(br_table {} (local.get 0))", "0 ".repeat(entry_count));
+    let build_guest =
+        |body| build_module(&format!("{APPLY} (table 1 funcref) (func (param i32) {body})"));
+    for body in [
+        build_body(1000, &build_table(16_000)),
+        build_body(3000, &"(br_if 0 (local.get 0))".repeat(2000)),
+        "(call_indirect (local.get 0))".repeat(20_000),
+    ] {
+        let refusal = get_refusal(build_guest(body));
+        assert!(refusal.contains("too complex to compile"), "{refusal}");
+    }
+    let interpreter = build_guest(build_body(100, &build_table(256)));
+    RUNTIME.prepare_module(interpreter.as_ref(), &GuestLimits::SMALL).unwrap();
+}
+
+/// Known issue: the compilation of this function takes over 1.9 GiB. The test does not compile it.
+#[test]
+#[should_panic(expected = "the estimate accepts the module")]
+fn counts_the_values_of_calls_as_compilation_memory() {
+    let [types, constants, drops] = ["i32 ", "i32.const 0 ", "drop "].map(|text| text.repeat(1000));
+    let calls = "call $wide ".repeat(3000);
+    let source = build_module(&format!(
+        "{APPLY} (func $wide (param {types}) (result {types}) unreachable) (func {constants} {calls} {drops})"
+    ));
+    let result = tailfold_module::instrument_module(&wat::parse_str(source).unwrap());
+    let Err(refusal) = result else { panic!("the estimate accepts the module") };
+    assert!(refusal.to_string().contains("too complex to compile"), "{refusal}");
+}
