@@ -24,6 +24,11 @@ const MAX_EVIDENCE_PER_TICK: u32 = 8;
 /// A peer is slow from this much evidence until it has none. A pause that is too short for the
 /// silence timeout cannot reach it.
 const SLOW_EVIDENCE: u32 = 8 * MAX_EVIDENCE_PER_TICK;
+/// A large frame explains a delay unless the lane's peak receive rate is this many times its rate.
+/// The margin allows for the connections that share a sender's bandwidth.
+const SLOW_RATE_FACTOR: u64 = 10;
+/// The peak receive rate loses one part in this many in each tick, which halves it in 9 s.
+const PEAK_RATE_DECAY_DIVISOR: u64 = 256;
 
 struct PeerMonitor {
     silence: SilenceDetector,
@@ -47,12 +52,14 @@ pub struct Monitor {
     peers: BTreeMap<NodeId, PeerMonitor>,
     network_delay: Duration,
     slow_peers: NodeMask,
+    /// The highest recent receive rate of any link.
+    peak_bytes_per_second: u64,
 }
 
 impl Monitor {
     pub fn new(policy: TimeoutPolicy) -> Self {
         let (peers, network_delay, slow_peers) = Default::default();
-        Self { policy, peers, network_delay, slow_peers }
+        Self { policy, peers, network_delay, slow_peers, peak_bytes_per_second: 0 }
     }
 
     /// `probe` is `None` for a frame that waited for a handshake.
@@ -84,11 +91,26 @@ impl Monitor {
         }
     }
 
-    /// Records that a frame of `node` is arriving. A round trip that waits for a large one is not measured.
-    pub fn record_partial_frame(&mut self, now: MonotonicTime, node: NodeId, is_large: bool) {
+    /// Records the rate at which a link has received in the last tick.
+    pub fn record_receive_rate(&mut self, bytes_per_second: u64) {
+        self.peak_bytes_per_second = self.peak_bytes_per_second.max(bytes_per_second);
+    }
+
+    /// Records that a frame of `node` is arriving. A round trip that waits for a large one is measured
+    /// only if `bytes_per_second` is far below the peak receive rate.
+    pub fn record_partial_frame(
+        &mut self,
+        now: MonotonicTime,
+        node: NodeId,
+        is_large: bool,
+        bytes_per_second: u64,
+    ) {
         if let Some(peer) = self.peers.get_mut(&node) {
             peer.silence.record_frame(now);
-            if is_large {
+            if bytes_per_second < self.peak_bytes_per_second / SLOW_RATE_FACTOR {
+                // The wait for the frame's end is no outage, which would discard the evidence.
+                peer.received_at = now;
+            } else if is_large {
                 peer.round_trips.restart_probe();
             }
         }
@@ -137,6 +159,7 @@ impl Monitor {
         own_write_latency: Duration,
         queueing_delay: Duration,
     ) {
+        self.peak_bytes_per_second -= self.peak_bytes_per_second / PEAK_RATE_DECAY_DIVISOR;
         let mut delays = Vec::new();
         for peer in self.peers.values_mut() {
             peer.silence.set_watched(now, std::mem::take(&mut peer.is_watch_requested));

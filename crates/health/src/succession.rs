@@ -125,6 +125,12 @@ impl Succession {
         Some(attempt.next_pre_vote_at)
     }
 
+    /// Returns whether an attempt is deposing `node`, whose frames must then renew no lease.
+    pub fn is_deposing(&self, now: MonotonicTime, node: NodeId) -> bool {
+        (self.attempt.as_ref())
+            .is_some_and(|attempt| attempt.leader == node && now < attempt.ignores_leader_until)
+    }
+
     /// Returns whether Raft should receive `message`.
     pub fn filter_message(
         &mut self,

@@ -200,7 +200,9 @@ impl Lane {
         let sending_peers = lane.peers.detect_partial_frames(network);
         let disconnected_peers = lane.peers.tick(network);
         for (group, replica) in &mut self.replicas {
-            sending_peers.iter().for_each(|peer| replica.handle_partial_frame(*peer));
+            sending_peers
+                .iter()
+                .for_each(|peer| replica.handle_partial_frame(lane.info.now.monotonic, *peer));
             disconnected_peers.iter().for_each(|peer| replica.handle_peer_disconnection(*peer));
             let awaits_map = replica.get_raft().get_leader().is_none()
                 && lane.sessions.has_later_peer(&lane.info.map, *group);

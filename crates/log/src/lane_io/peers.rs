@@ -45,6 +45,8 @@ struct Peer {
     last_receipt_tick: u64,
     /// Of the link, at the last tick or frame.
     received_bytes: u64,
+    /// The link's received bytes at the last tick, and the time of that tick.
+    rate_sample: (u64, MonotonicTime),
     next_keepalive_tick: u64,
     next_connect_tick: u64,
 }
@@ -205,10 +207,16 @@ impl Peers {
         let mut nodes = Vec::new();
         for (node, peer) in &mut self.peers {
             let received_bytes = peer.link.map_or(0, |link| network.get_received_bytes(link));
+            let (previous_bytes, sampled_at) =
+                std::mem::replace(&mut peer.rate_sample, (received_bytes, self.now));
+            let interval_ms = self.now.duration_since(sampled_at).max(TICK).as_millis() as u64;
+            let bytes_per_second =
+                received_bytes.saturating_sub(previous_bytes) * 1000 / interval_ms;
+            self.monitor.record_receive_rate(bytes_per_second);
             if std::mem::replace(&mut peer.received_bytes, received_bytes) < received_bytes {
                 let is_large = std::mem::replace(&mut peer.last_receipt_tick, self.tick_count)
                     < self.tick_count;
-                self.monitor.record_partial_frame(self.now, *node, is_large);
+                self.monitor.record_partial_frame(self.now, *node, is_large, bytes_per_second);
                 nodes.extend(is_large.then_some(*node));
             }
         }

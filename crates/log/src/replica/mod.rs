@@ -260,8 +260,10 @@ impl Replica {
         self.first_election.handle_connection(&mut self.raft);
     }
 
-    pub fn handle_partial_frame(&mut self, peer: NodeId) {
-        self.raft.handle_partial_message(peer);
+    pub fn handle_partial_frame(&mut self, now: MonotonicTime, peer: NodeId) {
+        if !self.succession.is_deposing(now, peer) {
+            self.raft.handle_partial_message(peer);
+        }
     }
 
     pub fn handle_peer_disconnection(&mut self, peer: NodeId) {

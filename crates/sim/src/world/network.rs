@@ -87,8 +87,9 @@ pub struct SimulatedNetwork {
     pub delay_probability: f64,
     /// For each degraded sender, an added delay and the probability that a packet has it.
     pub added_delays: BTreeMap<NodeId, (Duration, f64)>,
-    /// Blocked paths on which the bytes of an incomplete frame keep arriving.
-    pub slow_paths: BTreeSet<(NodeId, NodeId)>,
+    /// Blocked paths on which the bytes of an incomplete frame keep arriving: since when, and how many
+    /// in each microsecond.
+    pub slow_paths: BTreeMap<(NodeId, NodeId), (MonotonicTime, u64)>,
     pub last_arrival_at: MonotonicTime,
     /// Covers the time and content of every delivered message.
     pub trace_hash: u64,
@@ -398,12 +399,12 @@ impl Network for LoopNetwork<'_> {
     }
 
     fn get_received_bytes(&self, connection: ConnectionId) -> u64 {
-        let is_slow = self.is_established(connection)
-            && self
-                .network
-                .slow_paths
-                .contains(&(self.network.get_node(get_peer(connection)), self.owner.node));
-        if is_slow { self.scheduler.now.0 } else { 0 }
+        if !self.is_established(connection) {
+            return 0;
+        }
+        let path = (self.network.get_node(get_peer(connection)), self.owner.node);
+        let transfer = self.network.slow_paths.get(&path);
+        transfer.map_or(0, |(start, rate)| (self.scheduler.now.0 - start.0) * rate)
     }
 
     fn get_queued_bytes(&self, connection: ConnectionId) -> usize {
