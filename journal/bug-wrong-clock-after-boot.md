@@ -21,3 +21,8 @@ would stop every shard that reboots beside a dead node and a fast clock.
 **Tests.** `one_wrong_clock_has_no_effect_after_a_boot_beside_dead_nodes` and
 `a_shard_that_boots_with_one_late_clock_beside_a_dead_node_stamps_the_true_time`. The expected failure is
 `two_right_clocks_of_five_outvote_one_that_continues_from_the_power_loss`.
+
+**A gap in the first rule.** A model's independent test found that after the clocks were set back, the reference discarded
+the right ones, so two fast clocks of five prevailed over two right ones. Discarded clocks now count against a time. Test:
+`two_fast_clocks_do_not_prevail_over_two_that_were_set_back`. Two fast clocks still prevail if, after such a correction, at most one
+right clock is reachable.

@@ -281,6 +281,18 @@ mod tests {
     }
 
     #[test]
+    fn two_fast_clocks_do_not_prevail_over_two_that_were_set_back() {
+        assert_eq!(compute_hour_after_boot(&[20, 20, 4, 4], 5), None);
+    }
+
+    #[test]
+    #[should_panic(expected = "the fast clocks set the time")]
+    fn two_fast_clocks_of_five_set_no_time_after_a_boot() {
+        let hour = compute_hour_after_boot(&[20, 20, 4], 5);
+        assert_ne!(hour, Some(20), "the fast clocks set the time");
+    }
+
+    #[test]
     #[should_panic(expected = "the group has no time")]
     fn two_right_clocks_of_five_outvote_one_that_continues_from_the_power_loss() {
         assert_eq!(compute_hour_after_boot(&[9, 9, 5], 5).expect("the group has no time"), 9);

@@ -74,12 +74,13 @@ impl ClockReadings {
         is_unanimous.then_some(min_time)
     }
 
-    /// Returns the time on which most of `plausible_times` agree, if a group could consist of them.
-    /// An earlier clock among them is outvoted only by half of all nodes, which cannot all be wrong.
+    /// Returns the time on which most known clocks agree, if a group could consist of them. The
+    /// implausible ones count against it, because the clocks can have been set back since the last
+    /// commit. An earlier clock among `plausible_times` is outvoted only by half of all nodes, which cannot all be wrong.
     pub fn compute_prevailing_time(&self, plausible_times: &[Timestamp]) -> Option<Timestamp> {
         let half_count = self.node_count.div_ceil(2);
         let time = *plausible_times.iter().take(half_count).next_back()?;
-        let min_count = self.voter_majority_count.max(plausible_times.len() / 2 + 1);
+        let min_count = self.voter_majority_count.max(self.times.len() / 2 + 1);
         let agrees = |clock: &&Timestamp| compute_distance(**clock, time) <= MAX_UNCERTAINTY;
         let is_prevailing = plausible_times.iter().filter(agrees).count() >= min_count;
         (self.has_tried_all_nodes && is_prevailing).then_some(time)
