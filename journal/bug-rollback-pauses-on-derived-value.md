@@ -21,3 +21,7 @@ If an export sorts a hash map and `query` breaks a tie by its order, the changed
 (`a_tie_behind_a_sorted_export_is_no_loss`, an expected failure).
 
 **Test.** `an_answer_that_depends_on_the_order_of_a_map_is_no_loss`.
+
+**The first tolerance was too wide.** A model's independent test found that 1e-6, chosen for `f32`, passed a lost 2.00 in a
+balance of 2,500,000. It is now 1e-12, so a sum of `f32` values in hash order can count as a change. Test:
+`a_lost_cent_is_no_rounding_error`.

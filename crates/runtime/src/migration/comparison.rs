@@ -16,8 +16,9 @@ const MAX_LOSS_COUNT: usize = 5;
 /// Deeper values are compared by their text, which bounds how often each byte is parsed.
 const MAX_DEPTH: usize = 64;
 const MAX_EXCERPT_BYTES: usize = 200;
-/// The relative difference between two sums of the same `f32` values that counts as rounding.
-const MAX_ROUNDING_ERROR: f64 = 1e-6;
+/// The relative difference between two sums of the same `f64` values that counts as rounding. The
+/// precision of `f32` would hide a cent in a balance of 10,000.
+const MAX_ROUNDING_ERROR: f64 = 1e-12;
 
 /// A bounded part of a state.
 #[derive(Clone, Debug)]
@@ -343,5 +344,15 @@ mod tests {
             format!("{}{value}{}", "[".repeat(10_000), "]".repeat(10_000)).into_bytes()
         });
         assert_eq!(list_losses(&before, &after, None).len(), 1);
+    }
+
+    #[test]
+    fn a_lost_cent_is_no_rounding_error() {
+        for (before, after, expected) in
+            [("14.750000000000002", "14.75", true), ("2499999.99", "2500000.0", false)]
+        {
+            let losses = list_losses(before.as_bytes(), after.as_bytes(), None);
+            assert_eq!(losses[0].is_rounding_error(), expected, "before={before}");
+        }
     }
 }
