@@ -464,6 +464,8 @@ async fn an_export_that_a_trim_overtakes_reports_the_horizon() -> Result<()> {
     let (export, trim) = tokio::join!(export, trim_output);
     trim?;
     let error = export.unwrap_err().to_string();
-    assert!(error.contains("before the audit horizon"), "{error}");
+    // If an agent took a snapshot after all, the trim also removes the input, whose read then fails.
+    let causes = ["offset 0 is before the audit horizon", "offset 0 is past the audit horizon"];
+    assert!(causes.iter().any(|cause| error.contains(cause)), "{error}");
     Ok(())
 }
