@@ -19,4 +19,4 @@ ones are behind it too, and one wrong clock would then trim history for good.
 no time has passed and the other clock has jumped ahead, where they must continue.
 
 **Tests.** `two_different_clocks_yield_no_time_if_neither_confirms_the_reference`, and the expected failure
-tests/known-issues/duplicate-after-lagging-timestamps.py.
+`a_clock_that_continues_from_the_power_loss_does_not_backdate_the_time`. bug-unconfirmed-time-expires-data.md protects the keys.

@@ -86,6 +86,9 @@ pub trait Consensus {
     /// while too few clocks are known.
     fn get_majority_time(&self, now: Now) -> Option<Timestamp>;
 
+    /// Returns whether the clocks of half of all log nodes show about `time`, so that it is right.
+    fn is_time_confirmed(&self, now: Now, time: Timestamp) -> bool;
+
     /// Returns the group's times that pass at half speed, while clocks that were set back catch up.
     fn get_slowdown(&self) -> Option<Period>;
 

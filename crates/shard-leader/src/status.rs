@@ -34,8 +34,9 @@ pub struct Describer<'a, 'b> {
 impl Describer<'_, '_> {
     /// Returns the start of the horizon now. The committed one lags while the shard is idle.
     pub fn get_horizon_start(&self) -> Timestamp {
-        let now = self.context.consensus.get_majority_time(self.context.now).unwrap_or_default();
-        self.state.compute_horizon_start(now)
+        let (consensus, now) = (&self.context.consensus, self.context.now);
+        let time = consensus.get_majority_time(now).unwrap_or_default();
+        self.state.predict_horizon_start(time, consensus.is_time_confirmed(now, time))
     }
 
     pub fn describe_workload(&self, index: WorkloadIndex) -> Option<WorkloadInfo> {

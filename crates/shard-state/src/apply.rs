@@ -28,6 +28,7 @@ use tailfold_storage::{GroupStore, KeyRecord, StorageError};
 use crate::{
     command::Command,
     entry_compression::with_decompressed_entry,
+    kafka::MIN_OFFSET_LIFETIME,
     keys::{FoundKeys, find_retry_outcome, hash_idempotency_key},
     lineage::OutputRange,
     logged_step::{LoggedPosition, LoggedStep},
@@ -120,9 +121,13 @@ impl ShardState {
         let version = read_version_marker(&mut entry).map_err(StorageError::Malformed)?;
         self.activate_version(version);
         let previous_time = self.time;
-        self.advance_time(decode_prefix(&mut entry).map_err(StorageError::Malformed)?, store);
-        for command in decode_sequence_in(version, entry) {
+        let proposed_time = decode_prefix(&mut entry).map_err(StorageError::Malformed)?;
+        let mut commands = decode_sequence_in(version, entry).peekable();
+        let is_confirmed = !matches!(commands.peek(), Some(Ok(Command::MarkTimeUnconfirmed)));
+        self.advance_time(proposed_time, is_confirmed, store);
+        for command in commands {
             match command.map_err(StorageError::Malformed)? {
+                Command::MarkTimeUnconfirmed => {}
                 Command::AdvanceTime => observer.handle_result(CommandResult::TimeAdvanced),
                 Command::OpenProducer => {
                     let producer = self.producers.open_session(self.time, 0);
@@ -256,8 +261,10 @@ impl ShardState {
         self.active_version = self.active_version.max(version);
     }
 
-    fn advance_time(&mut self, proposed: Timestamp, store: &mut GroupStore) {
-        self.time = compute_entry_time(self.time, proposed);
+    fn advance_time(&mut self, proposed: Timestamp, is_confirmed: bool, store: &mut GroupStore) {
+        let time = compute_entry_time(self.time, proposed);
+        self.time_jumps.record_entry(self.time, time, is_confirmed);
+        self.time = time;
         self.producers.expire_sessions(self.time);
         self.expire_kafka_entries();
         self.apply_retention(store);
@@ -266,6 +273,9 @@ impl ShardState {
     fn apply_retention(&mut self, store: &mut GroupStore) {
         self.horizon_start = self.compute_horizon_start(self.time);
         self.key_expiry = self.compute_key_expiry(self.time);
+        let offset_expiry = self.time_jumps.compute_expiry(self.time, MIN_OFFSET_LIFETIME);
+        let expiry = self.horizon_start.min(self.key_expiry).min(offset_expiry);
+        self.time_jumps.remove_jumps_through(expiry);
         store.set_times(self.time, self.horizon_start, self.key_expiry);
         store.set_trim_limit(self.find_trim_limit(self.horizon_start));
     }
@@ -275,7 +285,8 @@ impl ShardState {
         match self.restore_pause {
             Some(_) => self.key_expiry,
             None => {
-                self.key_expiry.max(time.saturating_sub(self.retention.idempotency_key_lifetime))
+                let lifetime = self.retention.idempotency_key_lifetime;
+                self.key_expiry.max(self.time_jumps.compute_expiry(time, lifetime))
             }
         }
     }

@@ -152,6 +152,8 @@ pub enum Command {
         map_version: u64,
     },
     SetSlowdown(Period),
+    /// The first command of an entry whose time is not confirmed. See `time_jumps`.
+    MarkTimeUnconfirmed,
 }
 
 impl Command {

@@ -30,6 +30,7 @@ mod state;
 pub mod testing;
 #[cfg(test)]
 mod tests;
+mod time_jumps;
 mod workload;
 mod workload_limit;
 mod workload_table;
@@ -44,6 +45,7 @@ pub use self::{
     logged_step::{LoggedStep, shorten_steps},
     prediction::SpeculativeInputs,
     state::ShardState,
+    time_jumps::MAX_UNCONFIRMED_INTERVAL,
     workload::{SnapshotRefusal, Workload},
     workload_limit::WorkloadLimit,
     workload_table::WorkloadTable,

@@ -45,6 +45,8 @@ pub struct SpeculativeInputs {
     entries: VecDeque<ProposedEntry>,
     /// The time of the last proposed entry.
     last_time: Timestamp,
+    /// The time of the last proposed entry that is not confirmed.
+    unconfirmed_time: Option<Timestamp>,
     /// Speculation resumes when the shard time reaches this value.
     blocked_until: Timestamp,
     /// The speculative inputs that are not applied, in order.
@@ -94,6 +96,7 @@ impl SpeculativeInputs {
                 | KafkaCommand::ResumeStream { pipeline_id: Some(_), .. }
                 | KafkaCommand::SealStream { .. },
             ) => entry.is_certain = false,
+            Command::MarkTimeUnconfirmed => self.unconfirmed_time = Some(entry.time),
             // A new session can expire others, a deployment creates boundaries, a shorter lifetime
             // expires keys, and a redrive takes offsets.
             Command::OpenProducer
@@ -189,6 +192,12 @@ impl SpeculativeInputs {
             Command::RetriedPart { found_keys, .. } => (None, Some(found_keys)),
             _ => (None, None),
         };
+        // An unapplied entry can add or confirm a jump, which decides whether a key has expired.
+        if found_keys.is_some()
+            && (!state.time_jumps.is_confirmed() || self.unconfirmed_time > Some(state.time))
+        {
+            return false;
+        }
         let key_expiry = state.compute_key_expiry(timestamp);
         let (mut records, mut group) = (records.0.as_slice(), RecordGroup::new());
         for record_index in 0u32.. {

@@ -18,7 +18,7 @@ use tailfold_protocol::{
     version::FormatVersion,
 };
 
-use crate::{apply::ApplyObserver, state::ShardState};
+use crate::{apply::ApplyObserver, state::ShardState, time_jumps::TimeJumps};
 
 impl ShardState {
     /// Removes what names the nodes of the source cluster, takes the retention of the new cluster's
@@ -39,16 +39,29 @@ impl ShardState {
         self.history.get_override_count() + 1
     }
 
-    /// Returns the age up to which history is kept at `time`. It grows during the pause.
+    /// Returns the age up to which history is kept at `time`. It grows during the pause, and by
+    /// the jumps of the time.
     pub(crate) fn compute_audit_horizon(&self, time: Timestamp) -> Duration {
-        match self.restore_pause.is_some() && self.active_version >= FormatVersion::V4 {
-            true => self.retention.audit_horizon.max(time.duration_since(self.horizon_start)),
-            false => self.retention.audit_horizon,
-        }
+        self.extend_audit_horizon(time, &self.time_jumps)
     }
 
-    /// Returns the value of `horizon_start` in an entry at `time`.
-    pub fn compute_horizon_start(&self, time: Timestamp) -> Timestamp {
+    fn extend_audit_horizon(&self, time: Timestamp, time_jumps: &TimeJumps) -> Duration {
+        let start = match self.restore_pause.is_some() && self.active_version >= FormatVersion::V4 {
+            true => self.horizon_start,
+            false => time_jumps.compute_expiry(time, self.retention.audit_horizon),
+        };
+        self.retention.audit_horizon.max(time.duration_since(start))
+    }
+
+    /// Returns the value of `horizon_start` if the next entry has `time`.
+    pub fn predict_horizon_start(&self, time: Timestamp, is_confirmed: bool) -> Timestamp {
+        let mut time_jumps = self.time_jumps.clone();
+        time_jumps.record_entry(self.time, time, is_confirmed);
+        time.saturating_sub(self.extend_audit_horizon(time, &time_jumps)).max(self.horizon_start)
+    }
+
+    /// Returns the value of `horizon_start` in an entry at `time` that `time_jumps` includes.
+    pub(crate) fn compute_horizon_start(&self, time: Timestamp) -> Timestamp {
         time.saturating_sub(self.compute_audit_horizon(time)).max(self.horizon_start)
     }
 

@@ -18,6 +18,7 @@ use crate::{
     lineage::{Lineage, OutputRange, restrict_position},
     output_times::OutputTimes,
     producers::Producers,
+    time_jumps::TimeJumps,
     workload::Workload,
     workload_limit::WorkloadLimit,
     workload_table::WorkloadTable,
@@ -64,6 +65,8 @@ pub struct ShardState {
     /// measurement of waits uses it.
     #[serde(default, with = "tailfold_protocol::version::since_v3")]
     pub slowdown: Option<Period>,
+    #[serde(default, with = "tailfold_protocol::version::since_v4")]
+    pub time_jumps: TimeJumps,
 }
 
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]

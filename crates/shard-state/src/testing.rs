@@ -90,6 +90,7 @@ pub struct TestShard {
     pub storage: Storage,
     pub executor: Arc<ManualExecutor>,
     pub clock: Timestamp,
+    pub is_time_confirmed: bool,
     pub next_sequence: u64,
     pub input_digests: Vec<InputDigest>,
 }
@@ -123,6 +124,7 @@ impl TestShard {
             storage,
             executor,
             clock,
+            is_time_confirmed: true,
             next_sequence: 0,
             input_digests: Vec::new(),
         };
@@ -166,7 +168,13 @@ impl TestShard {
 
     pub fn apply_command(&mut self, command: Command) -> Effects {
         let (command, mut effects) = (self.look_up_keys(command), Effects::default());
-        let entry = encode_entry(self.clock, &command);
+        let entry = match self.is_time_confirmed {
+            true => encode_entry(self.clock, &command),
+            false => {
+                let content = (self.clock, Command::MarkTimeUnconfirmed, command);
+                encode_stored_in(FormatVersion::LATEST, &content).unwrap()
+            }
+        };
         self.state.apply_entry(&entry, &mut self.store, &mut effects).unwrap();
         self.input_digests.append(&mut effects.input_digests);
         effects

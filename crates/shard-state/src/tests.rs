@@ -31,6 +31,7 @@ mod open_faults;
 mod output_expiry;
 mod pauses;
 mod releases;
+mod time_jumps;
 
 pub(crate) fn create_workload(app: AppId, key: &str) -> Workload {
     static DEPLOYMENT: LazyLock<Deployment> =

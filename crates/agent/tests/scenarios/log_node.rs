@@ -92,6 +92,10 @@ impl Consensus for SingleReplica {
         Some(now.wall)
     }
 
+    fn is_time_confirmed(&self, _now: Now, _time: Timestamp) -> bool {
+        true
+    }
+
     fn get_slowdown(&self) -> Option<Period> {
         None
     }

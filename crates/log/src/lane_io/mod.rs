@@ -16,8 +16,11 @@ use tailfold_protocol::{
 };
 
 pub use self::{
-    leader_orders::LeaderOrders, peers::Peers, replication_delay::ReplicationDelay,
-    sessions::Sessions, write_queue::WriteQueue,
+    leader_orders::LeaderOrders,
+    peers::{HEALTH_LIFETIME, Peers},
+    replication_delay::ReplicationDelay,
+    sessions::Sessions,
+    write_queue::WriteQueue,
 };
 use crate::node::{NodeState, ReplicationConfig};
 

@@ -30,7 +30,7 @@ const SILENCE_TIMEOUT_TICKS: u64 = 2 * TICKS_PER_SECOND;
 const RECONNECT_TICKS: u64 = 2;
 const MAX_BATCH_BYTES: usize = 4 << 20;
 /// A peer's clock and health are forgotten after this time.
-const HEALTH_LIFETIME: Duration = Duration::from_secs(2);
+pub const HEALTH_LIFETIME: Duration = Duration::from_secs(2);
 
 #[derive(Default)]
 struct Peer {

@@ -7,9 +7,10 @@
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
-use tailfold_protocol::{MonotonicTime, Timestamp, backup::Period, wait::SLOWDOWN_RESOLUTION};
+use tailfold_protocol::{MonotonicTime, Now, Timestamp, backup::Period, wait::SLOWDOWN_RESOLUTION};
 
 use super::clock_readings::{ClockReadings, MAX_UNCERTAINTY, compute_distance};
+use crate::lane_io::HEALTH_LIFETIME;
 
 /// The most by which a time may be behind a clock that can be right, unless another clock confirms it.
 const MAX_UNCONFIRMED_LAG: Duration = Duration::from_secs(60);
@@ -46,6 +47,10 @@ pub(super) struct GroupClock {
     max_clock_time: Timestamp,
     /// The times that pass at half speed until the clocks have caught up, as of the last tick.
     slowdown: Option<Period>,
+    /// The reference of this node's own clock at the last tick.
+    own_reference: Option<TimeReference>,
+    /// Until then, the other clocks' samples can be from before a suspension of this host.
+    stale_samples_until: MonotonicTime,
 }
 
 impl GroupClock {
@@ -150,6 +155,28 @@ impl GroupClock {
         let floor = self.floor.min(extrapolated_time.unwrap_or_default());
         // A process that has just started has no floor yet.
         is_determined.then(|| time.max(floor).max(self.committed_time))
+    }
+
+    /// Returns whether this node's clock has jumped ahead since the last tick, as after a suspension.
+    fn has_own_clock_jumped(&self, now: Now) -> bool {
+        self.own_reference.is_some_and(|reference| {
+            now.wall.duration_since(reference.compute_time(now.monotonic)) > MAX_UNCONFIRMED_LAG
+        })
+    }
+
+    pub fn record_own_clock(&mut self, now: Now) {
+        if self.has_own_clock_jumped(now) {
+            self.stale_samples_until = now.monotonic + HEALTH_LIFETIME;
+        }
+        self.own_reference = Some(TimeReference::new(now.monotonic, now.wall));
+    }
+
+    /// Returns whether half of all nodes show about `time`. They cannot all be wrong.
+    pub fn is_time_confirmed(&self, now: Now, readings: &ClockReadings, time: Timestamp) -> bool {
+        let agrees = |clock: &&Timestamp| compute_distance(**clock, time) <= MAX_UNCONFIRMED_LAG;
+        readings.times.iter().filter(agrees).count() >= readings.node_count.div_ceil(2)
+            && now.monotonic >= self.stale_samples_until
+            && !self.has_own_clock_jumped(now)
     }
 
     pub fn get_committed_time(&self) -> Timestamp {
@@ -293,9 +320,31 @@ mod tests {
     }
 
     #[test]
+    #[should_panic(expected = "the time lags")]
+    fn a_clock_that_continues_from_the_power_loss_does_not_backdate_the_time() {
+        assert_ne!(compute_hour_after_boot(&[9, 5], 3), Some(5), "the time lags");
+    }
+
+    #[test]
     #[should_panic(expected = "the group has no time")]
     fn two_right_clocks_of_five_outvote_one_that_continues_from_the_power_loss() {
         assert_eq!(compute_hour_after_boot(&[9, 9, 5], 5).expect("the group has no time"), 9);
+    }
+
+    #[test]
+    fn only_current_samples_of_half_of_all_clocks_confirm_a_time() {
+        let (mut clock, time) = (GroupClock::default(), Timestamp(9 * HOUR_US));
+        let now = Now { monotonic: NOW, wall: time };
+        clock.record_own_clock(now);
+        assert!(!clock.is_time_confirmed(now, &create_readings(&[9, 9, 5], 5), time));
+        let readings = create_readings(&[30, 9, 9], 4);
+        assert!(clock.is_time_confirmed(now, &readings, time));
+        let resumed = Now { wall: Timestamp(30 * HOUR_US), ..now };
+        assert!(!clock.is_time_confirmed(resumed, &readings, time));
+        clock.record_own_clock(resumed);
+        assert!(!clock.is_time_confirmed(resumed, &readings, time));
+        let later = Now { monotonic: NOW + HEALTH_LIFETIME, ..resumed };
+        assert!(clock.is_time_confirmed(later, &readings, time));
     }
 
     #[test]

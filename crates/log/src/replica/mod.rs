@@ -580,6 +580,7 @@ impl Replica {
         stored: Option<TimeReference>,
     ) -> Option<TimeReference> {
         let readings = ClockReadings::read_clocks(self.raft.get_membership(), peers, lane.now);
+        self.host.clock.record_own_clock(lane.now);
         self.host.clock.update_reference(
             lane.now.monotonic,
             &readings,

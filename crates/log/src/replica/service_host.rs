@@ -91,6 +91,11 @@ impl Consensus for ConsensusView<'_> {
         self.clock.compute_majority_time(now.monotonic, &readings)
     }
 
+    fn is_time_confirmed(&self, now: Now, time: Timestamp) -> bool {
+        let readings = ClockReadings::read_clocks(self.raft.get_membership(), self.peers, now);
+        self.clock.is_time_confirmed(now, &readings, time)
+    }
+
     fn get_slowdown(&self) -> Option<Period> {
         self.clock.get_slowdown()
     }

@@ -12,7 +12,7 @@ use tailfold_protocol::{
     shard::ShardResponse, time::select_earliest, version::FormatVersion,
 };
 use tailfold_service::{Context, Requester, Session};
-use tailfold_shard_state::{Command, ShardState, WorkloadLimit};
+use tailfold_shard_state::{Command, MAX_UNCONFIRMED_INTERVAL, ShardState, WorkloadLimit};
 use tailfold_storage::{GroupStore, StorageError};
 
 use self::observer::LeaderObserver;
@@ -393,7 +393,11 @@ impl Leader {
         now: MonotonicTime,
         state: &ShardState,
     ) -> Option<MonotonicTime> {
-        let interval = MAX_IDLE_INTERVAL.min(state.retention.audit_horizon / 4);
+        let max_interval = match state.time_jumps.is_confirmed() {
+            true => MAX_IDLE_INTERVAL,
+            false => MAX_UNCONFIRMED_INTERVAL / 2,
+        };
+        let interval = max_interval.min(state.retention.audit_horizon / 4);
         if state.workloads.is_empty() {
             return None;
         } else if now >= self.last_entry_at + interval {

@@ -268,7 +268,7 @@ impl Proposals {
             }
             self.inputs.start_searches(now, &self.isolation.shares, &**context.executor);
             if !content.commands.is_empty() {
-                let entry = self.encode_entry(credit.state, time, content.commands);
+                let entry = self.encode_entry(context, credit.state, time, content.commands);
                 let (uncompressed, input_counts) = (Bytes::from(entry), content.input_counts);
                 let logged = compress_entry(&uncompressed);
                 context.consensus.propose_entry(logged.clone());
@@ -326,6 +326,7 @@ impl Proposals {
 
     fn encode_entry(
         &mut self,
+        context: &Context<'_>,
         state: &ShardState,
         time: Timestamp,
         commands: Vec<Command>,
@@ -337,10 +338,14 @@ impl Proposals {
         let mut entry = Vec::with_capacity(commands.iter().map(Command::estimate_size_bytes).sum());
         write_version_marker(self.version, &mut entry);
         encode_into(&time, &mut entry);
-        for mut command in commands {
+        let entry_time = self.speculative_inputs.get_entry_time();
+        let is_unconfirmed = self.version >= FormatVersion::V4
+            && !context.consensus.is_time_confirmed(context.now, entry_time);
+        let marker = is_unconfirmed.then_some(Command::MarkTimeUnconfirmed);
+        for mut command in marker.into_iter().chain(commands) {
             // A time that this shard has already passed would change the answers for past states.
             if let Command::Deploy { deployment, .. } = &mut command {
-                deployment.created_at = self.speculative_inputs.get_entry_time();
+                deployment.created_at = entry_time;
             }
             let encoded = match &command {
                 Command::Steps { agent, steps } => &Command::ShortenedSteps {

@@ -20,10 +20,16 @@ use crate::{
 
 impl ShardState {
     fn get_stream_rules(&self) -> StreamRules {
+        let mut audit_horizon = self.compute_audit_horizon(self.time);
+        // A jump also extends the minimum lifetimes, of which that of offsets is the longest.
+        let offset_expiry = self.time_jumps.compute_expiry(self.time, super::MIN_OFFSET_LIFETIME);
+        if offset_expiry < self.time.saturating_sub(super::MIN_OFFSET_LIFETIME) {
+            audit_horizon = audit_horizon.max(self.time.duration_since(offset_expiry));
+        }
         StreamRules {
             time: self.time,
             version: self.active_version,
-            audit_horizon: self.compute_audit_horizon(self.time),
+            audit_horizon,
             max_stream_count: self
                 .workload_limit
                 .as_ref()

@@ -17,7 +17,7 @@ const MAX_GROUP_COUNT: usize = 2048;
 /// An application may own this many groups for each that the shard can still take.
 const OWNED_COUNT_PER_FREE_COUNT: usize = 8;
 /// Offsets are kept for the audit horizon after the group's last use, and at least this long.
-const MIN_OFFSET_LIFETIME: Duration = Duration::from_secs(7 * 24 * 60 * 60);
+pub const MIN_OFFSET_LIFETIME: Duration = Duration::from_secs(7 * 24 * 60 * 60);
 const LIFETIME_WITHOUT_OFFSETS: Duration = Duration::from_secs(10 * 60);
 /// The memory of a member or an offset, without its strings.
 const ENTRY_BYTES: usize = 96;

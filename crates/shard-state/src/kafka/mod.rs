@@ -18,6 +18,7 @@ use tailfold_protocol::{
     records::AppendBatch,
 };
 
+pub(crate) use self::groups::MIN_OFFSET_LIFETIME;
 use self::{
     groups::Groups,
     streams::{StreamRules, Streams},

@@ -1,8 +1,13 @@
 //! A minority of wrong clocks changes no timestamp. The history check compares each with the true time.
 
-use tailfold_protocol::cluster::GroupPlacement;
+use tailfold_protocol::{
+    cluster::GroupPlacement,
+    message::{Request, Response},
+    shard::{ShardRequest, ShardResponse},
+    version::FormatVersion,
+};
 
-use super::{Change, SECOND, SHARD, run_scenario};
+use super::{Change, SECOND, SHARD, run_scenario, start_simulation};
 use crate::check::CLOCK_TOLERANCE;
 
 const MINUTE_US: i64 = 60_000_000;
@@ -173,4 +178,28 @@ fn a_shard_that_boots_with_one_late_clock_beside_a_dead_node_stamps_the_true_tim
             other_nodes.try_for_each(|node| simulation.start_node(node))
         });
     }
+}
+
+#[test]
+fn wrong_clocks_that_set_the_time_after_a_boot_expire_no_history() {
+    let mut simulation = start_simulation(0, 7, 3, FormatVersion::LATEST).unwrap();
+    simulation.require_progress().unwrap();
+    simulation.require_convergence().unwrap();
+    let replicas = simulation.world.config.initial_map.shards[0].replicas.clone();
+    simulation.list_log_nodes().iter().for_each(|node| simulation.world.cut_power(*node));
+    simulation.run_for(10 * SECOND).unwrap();
+    for node in &replicas[..2] {
+        simulation.world.get_host(*node).clock_offset_us = 2 * YEAR_US;
+    }
+    simulation.world.get_host(replicas[2]).clock_offset_us = -YEAR_US;
+    replicas.iter().try_for_each(|node| simulation.start_node(*node)).unwrap();
+    simulation.run_for(10 * SECOND).unwrap();
+    let response = simulation.require_response(SHARD, Request::Shard(ShardRequest::GetStatus));
+    let Ok(Response::Shard(ShardResponse::Status(status))) = response else { panic!() };
+    let now = simulation.get_true_time();
+    assert!(status.shard_time.0 > now.0 + YEAR_US, "{status:?}");
+    assert!(
+        status.horizon_start <= now.saturating_sub(status.retention.audit_horizon),
+        "{status:?}"
+    );
 }

@@ -18,6 +18,7 @@ mod gateway_outages;
 mod horizon;
 mod https;
 mod kafka;
+mod lagging_timestamps;
 mod live_queries;
 mod lost_changes;
 mod memory_budgets;
