@@ -53,9 +53,10 @@ caller would separate them. The caller has seen an unknown outcome, and settles 
 key. `a_request_that_a_proxy_delays_ends_no_later_pause` is the expected failure.
 
 After an attempt of a redrive or a dismissal that stopped halfway, the retry acts on the faults that are open by then. That
-is correct for a call that has not returned, but the retry counts only those. A workload that the first attempt finished is no
-longer listed, so exact counts need each shard to store them for each key. That was not built.
-`the_retry_of_an_unfinished_redrive_counts_both_attempts` is the expected failure.
+is correct for a call that has not returned, but the retry counted only those, because a workload that the first attempt
+finished is no longer listed. From format version 4, each request names its call, and the shard adds up what it closes, for the
+lifetime of idempotency keys. An attempt reads those sums before it records its completion, which costs one read of each shard and
+a few bytes for each workload. `the_retry_of_an_unfinished_redrive_counts_both_attempts` tests it.
 
 **Cost.** Two more reads of the metadata group for each deployment, and about 40 bytes of its state for each change.
 

@@ -19,8 +19,14 @@ new tokens were refused and 19 of 20 revoked ones accepted.
 node proves nothing, because it can be on the gateway's side of the partition. Refusing at once would end the 30 s in
 which a gateway hides an outage.
 
-**Limit.** A request that arrives within 3 s of the disconnection is still checked against the cached map, as is every
-request while format version 2 is active.
+**The first 3 s.** A request that arrived within 3 s of the disconnection was still checked against the cached map, as was
+every request while format version 2 was active. A gateway cannot know sooner that it is cut off, but the revocation can
+wait. It now returns once each gateway's heartbeat names a map without the token, which a gateway sends at once, or after
+3 s for a gateway without a heartbeat. Before format version 4, heartbeats name no map, so it always waits 3 s. Under
+version 2, an empty report of throttles shows the contact.
+
+**Limit.** A gateway that reaches only log nodes which are themselves cut off from the metadata group keeps its map. To
+refuse its requests, every outage of that group would have to stop the data path.
 
 **Cost.** During an outage of all groups, a request can wait 30 s for this check before its own 30 s begin. A single
 gateway sends each shard one heartbeat a second.

@@ -1,15 +1,22 @@
 //! Changes to the cluster, and its status.
 
-use std::{collections::BTreeMap, sync::Arc, time::Duration};
+use std::{
+    collections::BTreeMap,
+    sync::Arc,
+    time::{Duration, Instant},
+};
 
+use futures_timer::Delay;
 use tailfold_protocol::{
     Digest, Error, GroupId, NodeId, Role,
     access::{Grant, Token},
     cluster::{ClusterMap, NodeInfo},
+    kafka::{CONTACT_LIFETIME, HEARTBEAT_INTERVAL, KafkaResponse},
     message::{Request, Response},
     metadata::{AdminLogRecord, Change, MetadataRequest, MetadataResponse},
     replication::{LaneStatus, ReplicaStatus},
     shard::{ShardRequest, ShardResponse, ShardStatus},
+    version::FormatVersion,
     wait::BatchWait,
 };
 
@@ -17,6 +24,7 @@ use crate::{Client, core::Recipient};
 
 /// A part of the cluster that does not answer within this time is reported as unavailable.
 const STATUS_TIMEOUT: Duration = Duration::from_secs(2);
+const REVOCATION_POLL_INTERVAL: Duration = Duration::from_millis(20);
 
 /// The answer or the error of every shard leader and log node.
 #[derive(Clone, Debug)]
@@ -86,6 +94,43 @@ impl Client {
     ) -> Result<(), Error> {
         let change = Change::UpdateToken { name: name.to_owned(), allow_non_idempotent };
         self.apply_change(change, actor).await.map(drop)
+    }
+
+    /// Revokes the token `name`. Returns once each gateway has the revocation, or has been silent for so
+    /// long that it no longer trusts its map.
+    pub async fn revoke_token(&self, name: &str, actor: Option<String>) -> Result<(), Error> {
+        let map = self.apply_change(Change::RevokeToken { name: name.to_owned() }, actor).await?;
+        let revoked_at = Instant::now();
+        let mut unconfirmed = Vec::from_iter(map.list_nodes(Role::Gateway).map(|(node, _)| node));
+        while !unconfirmed.is_empty() {
+            let mut versions = BTreeMap::new();
+            if map.active_version >= FormatVersion::V4 {
+                versions = self.fetch_gateway_map_versions().await.unwrap_or_default();
+            }
+            let elapsed = revoked_at.elapsed();
+            unconfirmed.retain(|node| match versions.get(node) {
+                Some(version) => *version < map.version,
+                None => elapsed < CONTACT_LIFETIME,
+            });
+            if let Some(node) = unconfirmed.first() {
+                if elapsed > self.retry_policy.timeout.max(CONTACT_LIFETIME) {
+                    return Err(Error::Unavailable(format!(
+                        "the token is revoked, but {node} has not received that after {elapsed:?}"
+                    )));
+                }
+                Delay::new(REVOCATION_POLL_INTERVAL).await;
+            }
+        }
+        Ok(())
+    }
+
+    /// Returns the map version of each gateway that has recently sent a heartbeat to shard 0.
+    async fn fetch_gateway_map_versions(&self) -> Result<BTreeMap<NodeId, u64>, Error> {
+        let client = self.with_timeout(HEARTBEAT_INTERVAL);
+        let response = client.request_shard(GroupId(0), ShardRequest::ListHeartbeats).await?;
+        let response = *expect_variant!(response, ShardResponse::Kafka)?;
+        let heartbeats = expect_variant!(response, KafkaResponse::Heartbeats)?;
+        Ok(heartbeats.into_iter().map(|(node, heartbeat)| (node, heartbeat.map_version)).collect())
     }
 
     /// Adds a node to the map, or changes its address or zone.

@@ -171,7 +171,7 @@ impl Client {
     }
 
     /// The hash omits what each attempt derives again from the cluster's state.
-    fn compute_change_id(&self, context: &ChangeContext, change: &Change) -> u128 {
+    pub(crate) fn compute_change_id(&self, context: &ChangeContext, change: &Change) -> u128 {
         let Some(key) = self.idempotency_key.as_deref() else { return context.random_id.into() };
         let mut change = change.clone();
         match &mut change {

@@ -8,6 +8,7 @@ use std::{
 
 use futures_util::{
     StreamExt, TryStreamExt,
+    future::try_join_all,
     stream::{self, BoxStream},
 };
 use serde::Serialize;
@@ -18,7 +19,7 @@ use tailfold_protocol::{
     effect::{EncodedCause, InputCause, TimerId},
     fault::{FaultKind, FaultRange, TIMER_REJECTION_PREFIX, format_message_prefix},
     metadata::Change,
-    origin::{InputOrigin, MAX_ORIGINS_PER_READ, Redrive},
+    origin::{InputOrigin, MAX_ORIGINS_PER_READ, Redrive, RedriveCall},
     pause::Incident,
     records::{InputBatch, InputRecord, OutputBatch, OutputBody, OutputRecord},
     shard::{LogKind, OutputStart, ShardRequest, ShardResponse, WorkloadInfo, WorkloadQuery},
@@ -75,6 +76,10 @@ struct FaultScanner {
     unread_count: u64,
     /// The number of faults that were read, and whose inputs were trimmed before their redrive.
     trimmed_count: u64,
+    /// See [`RedriveCall::id`].
+    call_id: Option<u64>,
+    /// The faults outside `info.open_faults` that a later request dismisses, in ascending order.
+    uncounted_offsets: Vec<InputOffset>,
 }
 
 impl FaultScanner {
@@ -107,6 +112,8 @@ impl FaultScanner {
             is_v4,
             unread_count,
             trimmed_count: 0,
+            call_id: None,
+            uncounted_offsets: Vec::new(),
         })
     }
 
@@ -353,7 +360,12 @@ impl FaultScanner {
         })
     }
 
-    async fn dismiss_inputs(&self, faults: &[Fault]) -> Result<usize, Error> {
+    async fn dismiss_inputs(&mut self, faults: &[Fault]) -> Result<usize, Error> {
+        for fault in faults {
+            if self.call_id.is_some() && !self.is_counted(fault) {
+                self.uncounted_offsets.push(fault.input_offset);
+            }
+        }
         let dismissed_counts: Vec<_> = faults
             .chunk_by(|left, right| left.input_offset == right.input_offset)
             .filter(|faults| self.is_v4 && self.is_counted(&faults[0]))
@@ -413,14 +425,24 @@ impl FaultScanner {
     fn build_redrive(&self, end: InputOffset) -> Redrive {
         let (app, key, scans_history) = (self.info.app, self.info.key.clone(), self.scans_history);
         let (inputs, dismissed_counts) = Default::default();
-        Redrive { app, key, inputs, end, scans_history, dismissed_counts }
+        Redrive { app, key, inputs, end, scans_history, dismissed_counts, call: None }
     }
 
-    async fn send_redrive(&self, redrive: Redrive) -> Result<usize, Error> {
+    async fn send_redrive(&mut self, mut redrive: Redrive) -> Result<usize, Error> {
+        let count = self.uncounted_offsets.partition_point(|offset| *offset < redrive.end);
+        let uncounted_fault_count = self.uncounted_offsets.drain(..count).len() as u64;
+        redrive.call = self.call_id.map(|id| RedriveCall { id, uncounted_fault_count });
         let shard = self.client.locate_shard(redrive.app, &redrive.key);
         let response = self.client.request_shard(shard, ShardRequest::Redrive(redrive));
         Ok(expect_variant!(response.await?, ShardResponse::Origins)?.len())
     }
+}
+
+fn add_counts(total: &mut RedriveSummary, part: RedriveSummary) {
+    total.workload_count += part.workload_count;
+    total.input_count += part.input_count;
+    total.expired_count += part.expired_count;
+    total.waiting_count += part.waiting_count;
 }
 
 impl Client {
@@ -519,24 +541,45 @@ impl Client {
         {
             return Ok(result.redrive_summary);
         }
+        let call_id = has_identity.then(|| self.compute_change_id(&context, &completion) as u64);
         let close_workload = |info| async move {
-            FaultScanner::open(self.clone(), info, selection.scans_history)
-                .await?
-                .close_faults(is_dismissal)
-                .await
+            let scanner = FaultScanner::open(self.clone(), info, selection.scans_history).await?;
+            FaultScanner { call_id, ..scanner }.close_faults(is_dismissal).await
         };
         let mut counts = workloads.map(close_workload).buffer_unordered(CONCURRENT_WORKLOAD_COUNT);
         let mut summary = RedriveSummary::default();
         while let Some(part) = counts.try_next().await? {
-            summary.workload_count += part.workload_count;
-            summary.input_count += part.input_count;
-            summary.expired_count += part.expired_count;
-            summary.waiting_count += part.waiting_count;
+            add_counts(&mut summary, part);
         }
-        if has_identity {
+        if let Some(call_id) = call_id {
+            // The shards' counts can have expired during a long attempt.
+            let total = self.fetch_redrive_counts(app, selection, call_id).await?;
+            summary.workload_count = summary.workload_count.max(total.workload_count);
+            summary.input_count = summary.input_count.max(total.input_count);
+            summary.expired_count = summary.expired_count.max(total.expired_count);
             self.apply_change(build_completion(summary), actor).await?;
         }
         Ok(summary)
+    }
+
+    /// Returns the faults that all attempts of a call have closed.
+    async fn fetch_redrive_counts(
+        &self,
+        app: AppId,
+        selection: &FaultSelection,
+        call_id: u64,
+    ) -> Result<RedriveSummary, Error> {
+        let selected = selection.key.as_ref().map(|key| self.locate_shard(app, key));
+        let responses = (self.shared.layout.list_shards())
+            .filter(|shard| selected.is_none_or(|selected| selected == *shard))
+            .map(|shard| {
+                self.request_shard(shard, ShardRequest::GetRedriveCounts { app, call_id })
+            });
+        let mut total = RedriveSummary::default();
+        for response in try_join_all(responses).await? {
+            add_counts(&mut total, expect_variant!(response, ShardResponse::RedriveCounts)?);
+        }
+        Ok(total)
     }
 
     async fn select_workloads(

@@ -54,7 +54,13 @@ impl KafkaServer {
     /// of `client` should carry no appends, behind which a heartbeat would wait.
     pub fn send_heartbeats(&self, client: Client) -> impl Future<Output = ()> + use<> {
         let broker = self.broker.clone();
-        async move { broker.presence.send_heartbeats(broker.node, &client).await }
+        async move {
+            futures_util::future::join(
+                broker.presence.send_heartbeats(broker.node, &client, &broker.client),
+                broker.presence.confirm_revocations(&client, &broker.client),
+            )
+            .await;
+        }
     }
 
     /// Serves `stream` until it closes, `shutdown` resolves or an absent gateway returns, then

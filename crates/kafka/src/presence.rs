@@ -14,7 +14,7 @@ use tailfold_client::Client;
 use tailfold_protocol::{
     Error, GroupId, NodeId, Role,
     cluster::ClusterMap,
-    kafka::{GatewayHeartbeat, HEARTBEAT_INTERVAL, KafkaResponse},
+    kafka::{CONTACT_LIFETIME, GatewayHeartbeat, HEARTBEAT_INTERVAL, KafkaResponse},
     shard::{ShardRequest, ShardResponse},
     version::FormatVersion,
 };
@@ -30,9 +30,6 @@ use crate::error::{ConnectionError, Refusal};
 const FAILED_ROUND_COUNT: u32 = 3;
 /// For this many rounds after a peer could be absent, a client's broker list can still lack it.
 const UNLISTED_ROUND_COUNT: u32 = 5;
-/// A gateway trusts its map for this long after the start of a round that a shard's leader answered.
-/// It exceeds two rounds, because an unavailable shard delays the end of each.
-const CONTACT_LIFETIME: Duration = HEARTBEAT_INTERVAL.saturating_mul(3);
 const REFRESH_RETRY_DELAY: Duration = Duration::from_millis(50);
 
 type Heartbeats = Vec<(NodeId, GatewayHeartbeat)>;
@@ -100,9 +97,9 @@ impl View {
         }
     }
 
-    fn create_heartbeat(&self) -> GatewayHeartbeat {
+    fn create_heartbeat(&self, map_version: u64) -> GatewayHeartbeat {
         let unreachable_shard_count = self.unreachable_shards.len() as u32;
-        GatewayHeartbeat { unreachable_shard_count, is_isolated: self.is_isolated() }
+        GatewayHeartbeat { unreachable_shard_count, is_isolated: self.is_isolated(), map_version }
     }
 
     /// `responses` has one item for each shard, which is `None` if the shard did not answer.
@@ -206,8 +203,33 @@ impl Presence {
         }
     }
 
-    /// Never returns.
-    pub(crate) async fn send_heartbeats(&self, node: NodeId, client: &Client) {
+    /// Never returns. Sends an extra heartbeat once the map of `token_client` has lost a token, because
+    /// [`Client::revoke_token`] waits for it.
+    pub(crate) async fn confirm_revocations(&self, client: &Client, token_client: &Client) {
+        let (client, mut previous) =
+            (client.with_timeout(HEARTBEAT_INTERVAL), token_client.get_cluster_map());
+        loop {
+            let map = token_client.wait_for_cluster_map(previous.version).await;
+            if map.active_version >= FormatVersion::V4
+                && previous.tokens.keys().any(|hash| !map.tokens.contains_key(hash))
+            {
+                let heartbeat = self.get_view().create_heartbeat(map.version);
+                // The next round repeats a heartbeat that fails.
+                let _ = client
+                    .request_shard(GroupId(0), ShardRequest::ExchangeHeartbeat(heartbeat))
+                    .await;
+            }
+            previous = map;
+        }
+    }
+
+    /// Never returns. The gateway checks tokens against the map of `token_client`.
+    pub(crate) async fn send_heartbeats(
+        &self,
+        node: NodeId,
+        client: &Client,
+        token_client: &Client,
+    ) {
         let client = client.with_timeout(HEARTBEAT_INTERVAL);
         loop {
             let (map, round_end) = (client.get_cluster_map(), sleep(HEARTBEAT_INTERVAL));
@@ -215,13 +237,20 @@ impl Presence {
             let peers = Vec::from_iter(gateways.filter(|gateway| *gateway != node));
             let started_at = Instant::now();
             let contacted_at = Some(started_at);
-            // Version 2 has no heartbeats, so its gateways always trust their maps.
+            // Version 2 has no heartbeats, so another request shows the contact.
             if map.active_version < FormatVersion::V3 {
-                self.update_view(|view| *view = View { contacted_at, ..View::default() });
+                let request = ShardRequest::ReportThrottles(Vec::new());
+                let results =
+                    map.list_shards().map(|shard| client.request_shard(shard, request.clone()));
+                if join_all(results).await.iter().any(Result::is_ok) {
+                    self.update_view(|view| *view = View { contacted_at, ..View::default() });
+                }
                 round_end.await;
                 continue;
             }
-            let request = ShardRequest::ExchangeHeartbeat(self.get_view().create_heartbeat());
+            let map_version = token_client.get_cluster_map().version;
+            let request =
+                ShardRequest::ExchangeHeartbeat(self.get_view().create_heartbeat(map_version));
             let results =
                 map.list_shards().map(|shard| client.request_shard(shard, request.clone()));
             let mut responses = Vec::new();
@@ -242,8 +271,8 @@ impl Presence {
                     view.contacted_at = contacted_at;
                 }
             });
-            let GatewayHeartbeat { unreachable_shard_count, is_isolated } =
-                self.get_view().create_heartbeat();
+            let GatewayHeartbeat { unreachable_shard_count, is_isolated, .. } =
+                self.get_view().create_heartbeat(map_version);
             if is_isolated && !was_isolated {
                 tracing::warn!(unreachable_shard_count, "sending Kafka clients to other gateways");
             } else if was_isolated && !is_isolated {
@@ -327,7 +356,7 @@ mod tests {
         heartbeat: Option<(u32, bool)>,
     ) {
         let heartbeats = Vec::from_iter(heartbeat.map(|(unreachable_shard_count, is_isolated)| {
-            (PEER, GatewayHeartbeat { unreachable_shard_count, is_isolated })
+            (PEER, GatewayHeartbeat { unreachable_shard_count, is_isolated, map_version: 0 })
         }));
         let mut responses = vec![Some(heartbeats); response_count];
         responses.resize(4, None);

@@ -31,4 +31,15 @@ pub struct Redrive {
     /// shard needs them if `end` divides a range of faults.
     #[serde(default, with = "crate::version::since_v4")]
     pub dismissed_counts: Vec<(InputOffset, u64)>,
+    /// Present if the call has an idempotency key.
+    #[serde(default, with = "crate::version::since_v4")]
+    pub call: Option<RedriveCall>,
+}
+
+/// Lets a shard add up the faults that all attempts of one call close.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct RedriveCall {
+    pub id: u64,
+    /// The number of faults that the request dismisses in addition to its `dismissed_counts`.
+    pub uncounted_fault_count: u64,
 }

@@ -59,7 +59,7 @@ pub enum ShardRequest {
     /// Returns `Status`.
     GetStatus,
     /// Streams `Subscription` responses while the sum of their batch sizes is below the credit.
-    /// The first response is sent at once and can be empty.
+    /// The first response accepts `start` and can be empty.
     Subscribe { app: AppId, key_prefix: String, start: SubscriptionStart, credit_bytes: u32 },
     /// Has no response.
     AddCredit { subscription: RequestId, credit_bytes: u32 },
@@ -90,6 +90,10 @@ pub enum ShardRequest {
     ReportWait(BatchWait),
     /// From a gateway. Returns `Kafka` with `Heartbeats`, from the leader's memory.
     ExchangeHeartbeat(crate::kafka::GatewayHeartbeat),
+    /// Like `ExchangeHeartbeat`, but returns the heartbeats of all gateways and adds none.
+    ListHeartbeats,
+    /// Returns `RedriveCounts`, of the requests with this [`crate::origin::RedriveCall::id`].
+    GetRedriveCounts { app: AppId, call_id: u64 },
 }
 
 /// A batch of inputs. A retry repeats `producer`, `sequence` and `records` exactly and returns the
@@ -236,6 +240,7 @@ pub enum ShardResponse {
     /// In ascending order of offset.
     Origins(Vec<(InputOffset, InputOrigin)>),
     Delivered(DeliveryReceipt),
+    RedriveCounts(crate::metadata::RedriveSummary),
 }
 
 /// A workload's committed position and the nodes that serve it.

@@ -101,6 +101,9 @@ pub fn check_request(
             check_delivery(context, state, session, delivery)
         }
         ShardRequest::Redrive(redrive) => check_redrive(context, state, session, redrive),
+        ShardRequest::GetRedriveCounts { app, .. } => {
+            authorize_application(map, session, Action::Administer, *app)
+        }
         ShardRequest::GetModule { app, deployment } => {
             authorize_application(map, session, Action::Audit, *app)?;
             check_replay_version(context, state, session, *app, *deployment)
@@ -125,7 +128,7 @@ pub fn check_request(
             session.authorize_workloads(map, Action::Append, wait.app, key_prefix)?;
             check_installation(context, state, wait.app)
         }
-        ShardRequest::BeginEpoch => {
+        ShardRequest::BeginEpoch | ShardRequest::ListHeartbeats => {
             session.authorize_action(map, Action::Administer, Scope::Cluster)
         }
         ShardRequest::GetStatus => session.authorize_action(map, Action::Describe, Scope::Cluster),
@@ -296,6 +299,9 @@ fn check_redrive(
              use the HTTP API",
             state.active_version
         )));
+    }
+    if redrive.call.is_some() && state.active_version < FormatVersion::V4 {
+        return Err(build_activation_error(context));
     }
     check_shard(context, *app, key)?;
     Error::check_size("the batch", inputs.get_size_bytes(), MAX_APPEND_BATCH_BYTES)?;

@@ -95,6 +95,9 @@ pub fn select_answer(
             }));
         }
         ShardRequest::ReportThrottles(_) => ShardResponse::Bytes(Default::default()),
+        ShardRequest::GetRedriveCounts { app, call_id } => {
+            ShardResponse::RedriveCounts(state.get_redrive_counts(*app, *call_id))
+        }
         ShardRequest::DescribeApplication { app } => {
             ShardResponse::Application(describer.describe_application(*app))
         }
@@ -137,6 +140,7 @@ pub fn select_answer(
         | ShardRequest::Redrive(_)
         | ShardRequest::ReportWait(_)
         | ShardRequest::ExchangeHeartbeat(_)
+        | ShardRequest::ListHeartbeats
         | ShardRequest::AddCredit { .. }
         | ShardRequest::Unsubscribe { .. } => unreachable!("only reads pass a barrier"),
     };

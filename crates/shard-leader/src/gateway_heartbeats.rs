@@ -18,9 +18,15 @@ impl GatewayHeartbeats {
         sender: NodeId,
         heartbeat: GatewayHeartbeat,
     ) -> Vec<(NodeId, GatewayHeartbeat)> {
-        self.0.retain(|node, (expires_at, _)| now < *expires_at && *node != sender);
-        let others = self.0.iter().map(|(node, (_, heartbeat))| (*node, *heartbeat)).collect();
+        self.0.remove(&sender);
+        let others = self.list_heartbeats(now);
         self.0.insert(sender, (now + 2 * HEARTBEAT_INTERVAL, heartbeat));
         others
+    }
+
+    /// Returns the unexpired heartbeats.
+    pub fn list_heartbeats(&mut self, now: MonotonicTime) -> Vec<(NodeId, GatewayHeartbeat)> {
+        self.0.retain(|_, (expires_at, _)| now < *expires_at);
+        self.0.iter().map(|(node, (_, heartbeat))| (*node, *heartbeat)).collect()
     }
 }

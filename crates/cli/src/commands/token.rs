@@ -1,10 +1,7 @@
 //! `tailfold token`: creates, lists, updates and revokes access tokens.
 
 use tailfold_gateway::tokens::{CreatedToken, TokenDefinition, list_grants};
-use tailfold_protocol::{
-    access::{Permission, TokenRole},
-    metadata::Change,
-};
+use tailfold_protocol::access::{Permission, TokenRole};
 
 use crate::{
     connection::ClusterArguments,
@@ -140,7 +137,7 @@ pub async fn run_command(command: Command) -> anyhow::Result<()> {
             output.print_result(&result, |_| format!("Updated {name}."))
         }
         Command::Revoke { name, .. } => {
-            client.apply_change(Change::RevokeToken { name: name.clone() }, None).await?;
+            client.revoke_token(&name, None).await?;
             output.print_result(&serde_json::json!({ "revoked": name }), |_| {
                 format!("Revoked {name}.")
             })

@@ -2,7 +2,7 @@
 
 use axum::{Json, extract::Request, http::StatusCode, response::Response};
 use serde::Deserialize;
-use tailfold_protocol::{access::Action, metadata::Change, text::parse_duration};
+use tailfold_protocol::{access::Action, text::parse_duration};
 
 use super::streams::create_lines_response;
 use crate::{
@@ -81,7 +81,7 @@ pub(super) async fn revoke_token(
     caller.authorize_cluster(Action::Administer)?;
     caller.refuse_body(request).await?;
     let client = change_key.bind_client(&caller.gateway.client);
-    client.apply_change(Change::RevokeToken { name }, caller.get_actor()).await?;
+    client.revoke_token(&name, caller.get_actor()).await?;
     Ok(StatusCode::NO_CONTENT)
 }
 

@@ -21,6 +21,9 @@ use crate::{
 pub const COORDINATOR_LEASE: Duration = Duration::from_secs(5);
 /// How often a gateway sends a [`GatewayHeartbeat`] to each shard.
 pub const HEARTBEAT_INTERVAL: Duration = Duration::from_secs(1);
+/// A gateway trusts its map for this long after the start of a round that a shard's leader answered.
+/// It exceeds two rounds, because an unavailable shard delays the end of each.
+pub const CONTACT_LIFETIME: Duration = HEARTBEAT_INTERVAL.saturating_mul(3);
 const SHARD_BITS: u32 = 16;
 
 /// A change that a gateway proposes. Each is idempotent, and names the response that it returns.
@@ -101,6 +104,9 @@ pub struct GatewayHeartbeat {
     pub unreachable_shard_count: u32,
     /// Whether it sends its Kafka clients to other gateways.
     pub is_isolated: bool,
+    /// The version of the cluster map against which it checks tokens.
+    #[serde(default, with = "crate::version::since_v4")]
+    pub map_version: u64,
 }
 
 /// A count that follows the allocating shard's time in milliseconds, then that shard's id.

@@ -85,6 +85,11 @@ impl Leader {
                 let response = ShardResponse::Kafka(Box::new(KafkaResponse::Heartbeats(others)));
                 requester.send_shard_result(context, Ok(response));
             }
+            ShardRequest::ListHeartbeats => {
+                let all = self.gateway_heartbeats.list_heartbeats(context.now.monotonic);
+                let response = ShardResponse::Kafka(Box::new(KafkaResponse::Heartbeats(all)));
+                requester.send_shard_result(context, Ok(response));
+            }
             ShardRequest::BeginEpoch => {
                 let read = self.reads.admit_read(PendingRead::new(requester, session, request))?;
                 let override_count = context.consensus.get_override_count();

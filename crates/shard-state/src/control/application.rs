@@ -9,6 +9,7 @@ use tailfold_protocol::{
     release::Releases,
 };
 
+use super::redrive_counts::RedriveCounts;
 use crate::state::ShardState;
 
 #[derive(Debug, Default, Serialize, Deserialize)]
@@ -23,6 +24,8 @@ pub struct ApplicationControl {
     skipped_at: Timestamp,
     /// The paused workloads from this index on have not seen the last deployment or resumption.
     pub(super) review_cursor: Option<WorkloadIndex>,
+    #[serde(default, with = "tailfold_protocol::version::since_v4")]
+    pub(super) redrive_counts: RedriveCounts,
 }
 
 impl ApplicationControl {

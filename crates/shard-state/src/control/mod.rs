@@ -18,6 +18,7 @@ mod faults;
 mod incidents;
 mod pauses;
 mod redrive;
+mod redrive_counts;
 mod steps;
 
 use serde::{Deserialize, Serialize};

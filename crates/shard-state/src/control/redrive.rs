@@ -30,7 +30,7 @@ impl ShardState {
         store: &mut GroupStore,
         observer: &mut impl ApplyObserver,
     ) -> Result<Vec<(InputOffset, InputOrigin)>, Error> {
-        let Redrive { app, key, inputs, end, scans_history, dismissed_counts } = redrive;
+        let Redrive { app, key, inputs, end, scans_history, dismissed_counts, call } = redrive;
         let index = self.find_workload(*app, key);
         let index = index.ok_or_else(|| Error::NotFound(format!("workload {key:?}")))?;
         let processed = self.workloads[index].position.next_input_offset;
@@ -60,6 +60,16 @@ impl ShardState {
             }
         };
         let open_inputs: Vec<_> = inputs.iter().filter(is_open).collect();
+        let closed_before = (faults.get_closed_offset(), faults.get_untracked_range());
+        let selected_count = (open_inputs.iter())
+            .map(|input| count_redriven_timers(input).unwrap_or(1))
+            .chain(
+                dismissed_counts
+                    .iter()
+                    .filter(|(offset, _)| *offset >= closed_before.0)
+                    .map(|(_, count)| *count),
+            )
+            .fold(0, u64::saturating_add);
         let mut closed_count = 0;
         for input in &open_inputs {
             let offset =
@@ -80,6 +90,8 @@ impl ShardState {
         if *scans_history {
             faults.close_untracked_faults(*end);
         }
+        let is_repeated =
+            closed_before == (faults.get_closed_offset(), faults.get_untracked_range());
         // Only its run shows that the rejection of a copy is a fault.
         let first_open = faults.list_open().first().map_or(processed, |range| range.start);
         faults.expire_copies(horizon_start, if is_v4 { first_open } else { InputOffset(u64::MAX) });
@@ -96,6 +108,13 @@ impl ShardState {
         let status = &mut self.get_control_mut(*app).status;
         status.open_fault_count -= closed_count;
         status.redriven_input_count += open_inputs.len() as u64;
+        if let Some(call) = call {
+            let uncounted_count = if is_repeated { 0 } else { call.uncounted_fault_count };
+            // The client selects every fault that it can still read.
+            let expired_count = closed_count.saturating_sub(selected_count);
+            let input_count = selected_count.saturating_add(uncounted_count);
+            self.add_redrive_counts(call.id, index, input_count, expired_count);
+        }
         self.index_incidents(index);
         Ok(copies)
     }

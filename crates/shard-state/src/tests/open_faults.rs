@@ -53,6 +53,7 @@ fn dismiss_faults(shard: &mut TestShard, offsets: &[u64], end: u64) {
         end: InputOffset(end),
         scans_history: false,
         dismissed_counts: offsets.iter().map(|offset| (InputOffset(*offset), 1)).collect(),
+        call: None,
     }));
 }
 

@@ -29,6 +29,7 @@ impl TestCluster {
             end: InputOffset(end),
             scans_history,
             dismissed_counts: Vec::new(),
+            call: None,
         };
         let appended_count = self.shard.state.counters.input_count;
         self.shard.apply_command(Command::Redrive(redrive));

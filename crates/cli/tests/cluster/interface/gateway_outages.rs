@@ -80,8 +80,6 @@ async fn a_gateway_that_reconnects_saves_no_record_of_a_revoked_token() {
     let log_nodes = fixture.cluster.list_nodes(Role::Log);
     network.block_both_directions(&[GATEWAY], &log_nodes);
     fixture.run_command("token revoke checkout", "").await.get_text();
-    // The gateway trusts its map for this long.
-    sleep(Duration::from_secs(3)).await;
     let admin_token = std::mem::replace(&mut fixture.token, token);
     let request = build_produce_request("echo", build_batch("a").finish_batch(None));
     let target = format!("POST {WORKLOAD}/inputs");

@@ -5,14 +5,14 @@ use std::{path::Path, pin::pin, time::Duration};
 use futures_util::{FutureExt, future::LocalBoxFuture};
 use serde_json::json;
 use tailfold_audit::Auditor;
-use tailfold_client::{Client, CopyOptions};
+use tailfold_client::{Client, CopyOptions, RedriveSummary};
 use tailfold_cluster::{LocalCluster, LocalOptions};
 use tailfold_deploy::{DeployOptions, DeployReport, deploy_source};
 use tailfold_protocol::{
     DeploymentId, GroupId, NodeId, Role,
     deployment::Deployment,
     metadata::{Change, ExpectedState, MetadataRequest, MetadataResponse},
-    pause::{Directive, DirectiveAction},
+    pause::{Directive, DirectiveAction, Incident},
     release::Canary,
     version::FormatVersion,
 };
@@ -323,21 +323,32 @@ async fn a_request_that_a_proxy_delays_ends_no_later_pause() {
     assert!(status.is_paused, "the delayed request ended a later pause");
 }
 
-/// A known issue: only a finished attempt records its counts.
 #[tokio::test]
-#[should_panic(expected = "the retry omits the first attempt's input")]
 async fn the_retry_of_an_unfinished_redrive_counts_both_attempts() {
-    let fixture = Fixture::start().await;
-    fixture.append("!").await;
-    fixture.wait_until_processed().await;
-    // The copy waits, so it is no new fault.
-    fixture.run_checked("pause echo").await;
-    let client = Client::connect(fixture.cluster.get_client_config()).await.unwrap();
-    let (keyed_client, selection) = (client.with_idempotency_key(b"k1"), Default::default());
-    // These are the effects of an attempt that stops before it records its completion.
-    let start = Change::RecordRedrive { app: "echo".into(), key: None, is_dismissal: false };
-    keyed_client.apply_change(start, None).await.unwrap();
-    assert_eq!(client.redrive_faults("echo", &selection, None).await.unwrap().input_count, 1);
-    let summary = keyed_client.redrive_faults("echo", &selection, None).await.unwrap();
-    assert_eq!(summary.input_count, 1, "the retry omits the first attempt's input");
+    for is_dismissal in [false, true] {
+        let fixture = Fixture::start().await;
+        fixture.append("!").await;
+        fixture.append("!").await;
+        fixture.wait_until_processed().await;
+        // The copies wait, so they are no new faults.
+        fixture.run_checked("pause echo").await;
+        let client = Client::connect(fixture.cluster.get_client_config()).await.unwrap();
+        let app = client.find_application("echo").await.unwrap();
+        let (keyed_client, selection) = (client.with_idempotency_key(b"k1"), Default::default());
+        let close_faults = async || match is_dismissal {
+            true => keyed_client.dismiss_faults("echo", &selection, None).await.unwrap(),
+            false => keyed_client.redrive_faults("echo", &selection, None).await.unwrap(),
+        };
+        // The attempt advances only while it is polled, so it is dropped before its completion.
+        let mut attempt = Box::pin(close_faults());
+        while !client.list_incidents(app, Incident::Faulted).await.unwrap().is_empty()
+            && attempt.as_mut().now_or_never().is_none()
+        {}
+        drop(attempt);
+        for _ in 0..2 {
+            let expected =
+                RedriveSummary { workload_count: 1, input_count: 2, ..Default::default() };
+            assert_eq!(close_faults().await, expected, "is_dismissal={is_dismissal}");
+        }
+    }
 }
