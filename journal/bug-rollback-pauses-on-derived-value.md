@@ -15,10 +15,8 @@ sort its map.
 **Rejected.** Importing twice to see which values vary: two orders often give the same sum, so some workloads would
 still pause.
 
-**What remains.** Beside a reordered map, an omitted value that `query` shows only in a sum or in an array passes
-(`an_omitted_summand_beside_a_hash_map_is_lost`, an expected failure). The dry run of `deploy` compares the answers too.
-If an export sorts a hash map and `query` breaks a tie by its order, the changed answer counts as a loss
-(`a_tie_behind_a_sorted_export_is_no_loss`, an expected failure).
+**What remained.** An omitted value that was not reset passed beside a reordered map, and a tie behind a sorted export counted as a
+loss. See bug-query-depends-on-map-order.md.
 
 **Test.** `an_answer_that_depends_on_the_order_of_a_map_is_no_loss`.
 

@@ -41,7 +41,8 @@ pub use crate::{
     engine::{PreparedModule, Runtime, RuntimeConfig},
     error::{ModuleError, QueryError, RuntimeError},
     migration::{
-        Excerpt, LossCheck, LostValue, MigrationFailure, StateLoss, is_empty_value, list_losses,
+        Answers, Excerpt, LossCheck, LostValue, MigrationFailure, StateLoss, is_empty_value,
+        list_losses,
     },
     program::Program,
     snapshot::{CapturedSnapshot, EncodedSnapshot},

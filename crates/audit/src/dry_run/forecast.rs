@@ -103,7 +103,7 @@ async fn predict_pause(
     let job = history.prepare_replay().await?.add_step(|replay| Ok((replay, ())));
     let target = plan.candidate.clone();
     let job = plan.prepare_latest_state(&history, job).await?.add_step(move |(state, ())| {
-        Ok((state.get_running_deployment(), state.check_migration(&target, false)?))
+        Ok((state.get_running_deployment(), state.check_migration(&target, None)?))
     });
     let (running, report) = job.run_steps(auditor).await?;
     let is_pause = match report.failed_migration_count {

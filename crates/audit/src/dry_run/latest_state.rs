@@ -1,8 +1,11 @@
 //! Migrates a workload's latest state to a candidate as its shard and agent would. Performs no I/O.
 
+use std::sync::atomic::{AtomicBool, Ordering};
+
 use tailfold_protocol::{DeploymentId, fault::FaultKind};
 use tailfold_runtime::{
-    LossCheck, Program, QueryError, RuntimeError, StateLoss, Workload, is_empty_value, list_losses,
+    Answers, LossCheck, Program, QueryError, RuntimeError, StateLoss, Workload, is_empty_value,
+    list_losses,
 };
 
 use super::{DryRunReport, FailedMigration, NewFault};
@@ -34,12 +37,12 @@ impl LatestState {
         self.workload.get_program().get_deployment().id
     }
 
-    /// Reports what the migration to `candidate` loses, or why it fails. With `compares_queries`,
-    /// also reports what `query` shows to be lost, such as a field that no export has.
+    /// Reports what the migration to `candidate` loses, or why it fails. With `has_changed_answer`,
+    /// also reports what `query` shows to be lost, such as a field that no export has, and then sets it.
     pub fn check_migration(
         mut self,
         candidate: &Program,
-        compares_queries: bool,
+        has_changed_answer: Option<&AtomicBool>,
     ) -> Result<DryRunReport, RuntimeError> {
         let mut report = DryRunReport { compared_workload_count: 1, ..DryRunReport::default() };
         match self.workload.migrate_copy(candidate, LossCheck::Run)? {
@@ -47,8 +50,8 @@ impl LatestState {
                 if let Some(loss) = loss {
                     report.add_loss(&self.key, loss);
                 }
-                if compares_queries {
-                    self.compare_queries(&mut migrated, &mut report)?;
+                if let Some(has_changed_answer) = has_changed_answer {
+                    self.compare_queries(&mut migrated, has_changed_answer, &mut report)?;
                 }
             }
             Err(failure) => {
@@ -64,6 +67,7 @@ impl LatestState {
     fn compare_queries(
         &mut self,
         migrated: &mut Workload,
+        has_changed_answer: &AtomicBool,
         report: &mut DryRunReport,
     ) -> Result<(), RuntimeError> {
         match (self.workload.run_query(&[]), migrated.run_query(&[])) {
@@ -89,8 +93,19 @@ impl LatestState {
                     return Ok(());
                 }
                 let initial = self.query_initial_state()?;
-                let values = list_losses(&before, &after, initial.as_deref());
+                let initial = initial.as_deref();
+                // One changed answer decides the dry run, so later ones need no further imports.
+                let values = if has_changed_answer.load(Ordering::Relaxed) {
+                    list_losses(&before, &after, initial)
+                } else {
+                    self.workload.list_changed_answers(Answers {
+                        before: &before,
+                        after: &after,
+                        initial,
+                    })?
+                };
                 if !values.is_empty() {
+                    has_changed_answer.store(true, Ordering::Relaxed);
                     let loss = StateLoss { values, timer_count: 0, export_failure: None };
                     report.add_loss(&self.key, loss);
                 }

@@ -201,9 +201,10 @@ async fn check_workload(
     }
     let job =
         Trial::prepare_replay(plan, &history).await?.add_step(|trial| Ok(trial.finish_replay()));
-    let candidate = plan.candidate.clone();
-    let job = (plan.prepare_latest_state(&history, job).await?)
-        .add_step(move |(state, replay)| Ok((replay, state.check_migration(&candidate, true)?)));
+    let (candidate, has_changed_answer) = (plan.candidate.clone(), plan.has_changed_answer.clone());
+    let job = (plan.prepare_latest_state(&history, job).await?).add_step(move |(state, replay)| {
+        Ok((replay, state.check_migration(&candidate, Some(&has_changed_answer))?))
+    });
     let (mut replay, migration) = job.run_steps(auditor).await?;
 
     let (_, running) = locate_state(history.initial_deployment, &history.boundaries, end);

@@ -18,7 +18,7 @@ const MAX_DEPTH: usize = 64;
 const MAX_EXCERPT_BYTES: usize = 200;
 /// The relative difference between two sums of the same `f64` values that counts as rounding. The
 /// precision of `f32` would hide a cent in a balance of 10,000.
-const MAX_ROUNDING_ERROR: f64 = 1e-12;
+pub(super) const MAX_F64_ERROR: f64 = 1e-12;
 
 /// A bounded part of a state.
 #[derive(Clone, Debug)]
@@ -51,8 +51,8 @@ pub struct LostValue {
 }
 
 impl LostValue {
-    /// Returns whether the value is a float that has changed by rounding alone.
-    pub(super) fn is_rounding_error(&self) -> bool {
+    /// Returns whether the value is a float that has changed by at most the fraction `max_error`.
+    pub(super) fn is_rounding_error(&self, max_error: f64) -> bool {
         let (Excerpt::Json(before), Some(Excerpt::Json(after))) = (&self.before, &self.after)
         else {
             return false;
@@ -60,7 +60,7 @@ impl LostValue {
         let texts = [before.get(), after.get()];
         let [Ok(before), Ok(after)] = texts.map(str::parse::<f64>) else { return false };
         texts.iter().any(|text| text.contains(['.', 'e']))
-            && (before - after).abs() <= MAX_ROUNDING_ERROR * before.abs().max(1.0)
+            && (before - after).abs() <= max_error * before.abs().max(1.0)
     }
 }
 
@@ -94,13 +94,23 @@ pub fn is_empty_value(text: &[u8]) -> bool {
 /// Returns the first few values of `before` that `after` lacks or has changed. A field may be absent
 /// if it has its value in `initial`, the state of the module of `before` without any input.
 pub fn list_losses(before: &[u8], after: &[u8], initial: Option<&[u8]>) -> Vec<LostValue> {
+    list_losses_except(before, after, initial, &|_| false)
+}
+
+/// Like [`list_losses`], without the JSON values for which `is_ignored` holds.
+pub(super) fn list_losses_except(
+    before: &[u8],
+    after: &[u8],
+    initial: Option<&[u8]>,
+    is_ignored: &dyn Fn(&LostValue) -> bool,
+) -> Vec<LostValue> {
     if before == after {
         return Vec::new();
     }
     match (serde_json::from_slice(before), serde_json::from_slice(after)) {
         (Ok(before), Ok(after)) => {
             let initial = initial.and_then(|initial| serde_json::from_slice(initial).ok());
-            let mut comparison = Comparison::default();
+            let mut comparison = Comparison { is_ignored: Some(is_ignored), ..Default::default() };
             comparison.compare_values(before, Some(after), initial);
             comparison.losses
         }
@@ -131,13 +141,14 @@ pub(super) fn list_resets(before: &[u8], after: &[u8], initial: Option<&[u8]>) -
 }
 
 #[derive(Default)]
-struct Comparison {
+struct Comparison<'a> {
+    is_ignored: Option<&'a dyn Fn(&LostValue) -> bool>,
     losses: Vec<LostValue>,
     /// The path of the current value, and whether the initial state has each segment.
     segments: Vec<(String, bool)>,
 }
 
-impl Comparison {
+impl Comparison<'_> {
     fn find_resets(&mut self, before: &RawValue, after: &RawValue, initial: Option<&RawValue>) {
         if self.losses.len() >= MAX_LOSS_COUNT || before.get() == after.get() {
             return;
@@ -217,12 +228,15 @@ impl Comparison {
             _ => {
                 let field_count =
                     self.segments.iter().take_while(|(_, is_field)| *is_field).count();
-                self.losses.push(LostValue {
+                let loss = LostValue {
                     path: format_pointer(&self.segments),
                     field_path: format_pointer(&self.segments[..field_count]),
                     before: Excerpt::from_json(before),
                     after: after.map(Excerpt::from_json),
-                });
+                };
+                if !self.is_ignored.is_some_and(|is_ignored| is_ignored(&loss)) {
+                    self.losses.push(loss);
+                }
             }
         }
     }
@@ -352,7 +366,7 @@ mod tests {
             [("14.750000000000002", "14.75", true), ("2499999.99", "2500000.0", false)]
         {
             let losses = list_losses(before.as_bytes(), after.as_bytes(), None);
-            assert_eq!(losses[0].is_rounding_error(), expected, "before={before}");
+            assert_eq!(losses[0].is_rounding_error(MAX_F64_ERROR), expected, "before={before}");
         }
     }
 }

@@ -19,9 +19,7 @@ use tailfold_module::format::Entry;
 use tailfold_protocol::version::FormatVersion;
 
 use super::{
-    LostValue, Migration,
-    comparison::list_resets,
-    list_losses,
+    Answers, LostValue, Migration, list_losses,
     order::{Reordering, build_probe, count_elements, list_reorderings},
 };
 use crate::{Program, RuntimeError, instance::Instance};
@@ -154,23 +152,25 @@ impl Migration<'_> {
             return Ok(Vec::new());
         }
         // The source's import may be written for an earlier module's state, and drop a part of `state`.
-        let (restored, has_same_order) = match self.copy_state(source, state)? {
-            Some((mut copy, exported)) if list_losses(state, &exported, None).is_empty() => {
-                (self.query_json(source, &mut copy)?, exported == state)
-            }
-            _ => (after, false),
+        let mut copy = (self.copy_state(source, state)?)
+            .filter(|(_, exported)| list_losses(state, exported, None).is_empty());
+        let restored = match &mut copy {
+            Some((copy, _)) => self.query_json(source, copy)?,
+            None => after,
         };
         let Some(restored) = restored else { return Ok(Vec::new()) };
         let initial = self.query_json(source, &mut source.create_instance()?)?;
-        // Another order of a hash map changes what is derived from it, such as the winner of a tie.
-        let list_values = if has_same_order { list_losses } else { list_resets };
-        let mut losses = list_values(&before, &restored, initial.as_deref());
-        losses.retain(|loss| !loss.is_rounding_error());
-        Ok(losses)
+        let answers = Answers { before: &before, after: &restored, initial: initial.as_deref() };
+        match copy {
+            Some((copy, exported)) => {
+                self.list_lost_answers(copy, state, exported == state, answers)
+            }
+            None => Ok(answers.list_resets()),
+        }
     }
 
     /// Imports `state` into `program`, and returns the instance and its export unless either step fails.
-    fn copy_state(
+    pub(super) fn copy_state(
         &mut self,
         program: &Program,
         state: &[u8],
@@ -184,7 +184,7 @@ impl Migration<'_> {
 
     /// Returns `None` unless `instance`, which runs `program`, answers an empty query with JSON. Other
     /// answers can differ in their order alone.
-    fn query_json(
+    pub(super) fn query_json(
         &mut self,
         program: &Program,
         instance: &mut Instance,

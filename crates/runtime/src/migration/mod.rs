@@ -3,6 +3,7 @@
 //! Whether a migration fails is part of the history, so the target's `sandbox_version` selects the
 //! limits. The check leaves both instances unchanged, so no history depends on it.
 
+mod answers;
 mod comparison;
 mod loss;
 mod order;
@@ -11,6 +12,7 @@ use tailfold_module::format::Entry;
 use tailfold_protocol::{deployment::GuestLimits, version::FormatVersion};
 
 pub use self::{
+    answers::Answers,
     comparison::{Excerpt, LostValue, is_empty_value, list_losses},
     loss::StateLoss,
 };
@@ -217,8 +219,19 @@ impl<'a> Migration<'a> {
         state: &[u8],
         source_memory_bytes: usize,
     ) -> Result<Result<Instance, MigrationFailure>, RuntimeError> {
-        let is_chunked = entry == Entry::ImportStateChunks;
         let mut instance = program.create_instance()?;
+        Ok(self.call_import(&mut instance, entry, state, source_memory_bytes)?.map(|()| instance))
+    }
+
+    /// After a failure, `instance` must be discarded.
+    fn call_import(
+        &mut self,
+        instance: &mut Instance,
+        entry: Entry,
+        state: &[u8],
+        source_memory_bytes: usize,
+    ) -> Result<Result<(), MigrationFailure>, RuntimeError> {
+        let is_chunked = entry == Entry::ImportStateChunks;
         let buffer_bytes = if is_chunked { 0 } else { state.len() };
         let state_bytes = instance.get_memory_bytes() + state.len();
         let budget = self.compute_import_budget(source_memory_bytes, state_bytes, buffer_bytes);
@@ -230,7 +243,7 @@ impl<'a> Migration<'a> {
         Ok(match result.fault {
             None => {
                 instance.commit_call(&mut call)?;
-                Ok(instance)
+                Ok(())
             }
             Some(fault) => Err(MigrationFailure {
                 reason: format!("import_state failed: {fault}"),

@@ -2,6 +2,8 @@
 
 use tailfold_protocol::{deployment::MigrationVerdict, version::FormatVersion};
 
+use tailfold_runtime::Answers;
+
 use crate::*;
 
 const GUEST: &[u8] = include_bytes!("../fixtures/test-guest.wasm");
@@ -179,30 +181,46 @@ fn build_verdict(lost_path: Option<&str>) -> MigrationVerdict {
 type View<'a> = [&'a str; 2];
 
 /// Migrates from a module that shows `before` after an input and `restored` after an import, to one
-/// that shows `after`. The initial answer is `{"sum":0.0,"best":null,"items":{},"held":0}`.
+/// that shows `after`. The initial answer is [`INITIAL_ANSWER`].
 fn migrate_views(before: View<'_>, restored: View<'_>, after: View<'_>) -> MigrationVerdict {
-    let load_module = |id, imported: View<'_>| {
-        let initial = ["{}", r#"{"sum":0.0,"best":null,"items":{},"held":0}"#];
-        let mut data = String::new();
-        for (index, text) in [initial, before, imported].concat().into_iter().enumerate() {
-            data += &format!("(data (i32.const {}) {:?})", index * 100, format!("{text:100}"));
-        }
-        let source = build_module(&format!(
-            r#"{data} (global $at (mut i32) (i32.const 0))
-            (func (export "apply") (param i32 i64 i64) (global.set $at (i32.const 200)))
-            (func (export "import_state") (param i32) (global.set $at (i32.const 400)))
-            (func (export "export_state") (call $emit (global.get $at) (i32.const 100)))
-            (func (export "query") (param i32)
-              (call $emit (i32.add (global.get $at) (i32.const 100)) (i32.const 100)))
-            (global i32 (i32.const {id}))"#
-        ));
-        load_deployment(source, id, create_limits(FormatVersion::V4))
-    };
-    let mut workload = Workload::new(&load_module(1, restored)).unwrap();
-    apply_data(&mut workload, b"input").unwrap();
-    workload.migrate_to(&load_module(2, after)).unwrap()
+    migrate_varying_views(before, [restored; 2], after)
 }
 
+/// Like [`migrate_views`]. The source's imports alternate between the views of `restored`.
+fn migrate_varying_views(
+    before: View<'_>,
+    restored: [View<'_>; 2],
+    after: View<'_>,
+) -> MigrationVerdict {
+    let mut workload = create_view_workload(before, restored);
+    workload.migrate_to(&load_view_module(2, before, [after; 2])).unwrap()
+}
+
+fn create_view_workload(before: View<'_>, restored: [View<'_>; 2]) -> Workload {
+    let mut workload = Workload::new(&load_view_module(1, before, restored)).unwrap();
+    apply_data(&mut workload, b"input").unwrap();
+    workload
+}
+
+fn load_view_module(id: u32, before: View<'_>, imported: [View<'_>; 2]) -> Program {
+    let (initial, mut data) = (["{}", INITIAL_ANSWER], String::new());
+    for (index, text) in [initial, before, imported[0], imported[1]].concat().iter().enumerate() {
+        data += &format!("(data (i32.const {}) {:?})", index * 100, format!("{text:100}"));
+    }
+    let source = build_module(&format!(
+        r#"{data} (global $at (mut i32) (i32.const 0))
+        (func (export "apply") (param i32 i64 i64) (global.set $at (i32.const 200)))
+        (func (export "import_state") (param i32)
+          (global.set $at (select (i32.const 600) (i32.const 400) (i32.eq (global.get $at) (i32.const 400)))))
+        (func (export "export_state") (call $emit (global.get $at) (i32.const 100)))
+        (func (export "query") (param i32)
+          (call $emit (i32.add (global.get $at) (i32.const 100)) (i32.const 100)))
+        (global i32 (i32.const {id}))"#
+    ));
+    load_deployment(source, id, create_limits(FormatVersion::V4))
+}
+
+const INITIAL_ANSWER: &str = r#"{"sum":0.0,"best":null,"items":{},"held":0}"#;
 const STATE: &str = r#"{"x":1,"y":2}"#;
 const REORDERED_STATE: &str = r#"{"y":2,"x":1}"#;
 
@@ -231,20 +249,78 @@ fn a_value_that_only_the_import_of_the_source_drops_is_no_loss() {
     }
 }
 
-/// A known issue: the other order of the map could have changed the answer too.
+#[test]
+fn a_change_that_is_the_same_in_every_order_of_a_map_is_a_loss() {
+    for (before, after, expected_path) in [
+        (r#"{"items":{"x":{"limit":500}}}"#, r#"{"items":{"x":{"limit":100}}}"#, Some("/items")),
+        (r#"{"held":10}"#, r#"{"held":3}"#, Some("/held")),
+        (r#"{"items":{"x":[1,2]}}"#, r#"{"items":{"x":[1,0]}}"#, Some("/items")),
+        (r#"{"sum":14.750001}"#, r#"{"sum":14.75}"#, None),
+    ] {
+        let restored = [[REORDERED_STATE, after], [STATE, after]];
+        let verdict = migrate_varying_views([STATE, before], restored, restored[0]);
+        assert_eq!(verdict, build_verdict(expected_path), "{before} {after}");
+    }
+}
+
+/// The answers before an import and after two imports, and the field that has a lost value.
+const VARYING_ANSWERS: [([&str; 3], Option<&str>); 4] = [
+    ([r#"{"best":"x"}"#, r#"{"best":"y"}"#, r#"{"best":"z"}"#], None),
+    ([r#"{"sum":14.750001}"#, r#"{"sum":14.75}"#, r#"{"sum":14.749999}"#], None),
+    ([r#"{"items":{"x":1}}"#, r#"{"items":{"y":1}}"#, r#"{"items":{"z":1}}"#], None),
+    ([r#"{"best":1,"held":9}"#, r#"{"best":2,"held":3}"#, r#"{"best":1,"held":3}"#], Some("/held")),
+];
+
+#[test]
+fn a_tie_behind_a_sorted_export_is_no_loss() {
+    for (answers, expected_path) in VARYING_ANSWERS {
+        let [before, first, second] = answers.map(|answer| [STATE, answer]);
+        let verdict = migrate_varying_views(before, [first, second], first);
+        assert_eq!(verdict, build_verdict(expected_path), "{answers:?}");
+    }
+}
+
+#[test]
+fn a_dry_run_omits_the_fields_that_vary_between_imports() {
+    for (answers, expected_path) in VARYING_ANSWERS {
+        let [before, first, second] = answers.map(|answer| [STATE, answer]);
+        let mut workload = create_view_workload(before, [first, second]);
+        let ([before, after, _], initial) = (answers.map(str::as_bytes), INITIAL_ANSWER.as_bytes());
+        let changes =
+            workload.list_changed_answers(Answers { before, after, initial: Some(initial) });
+        let paths: Vec<_> = changes.unwrap().into_iter().map(|change| change.path).collect();
+        assert_eq!(paths, expected_path.as_slice(), "{answers:?}");
+    }
+}
+
+/// A known issue: the map has one order after every import, which could have changed the answer too.
 #[test]
 #[should_panic(expected = "the omitted summand is lost unnoticed")]
-fn an_omitted_summand_beside_a_hash_map_is_lost() {
+fn an_omitted_summand_beside_a_map_without_a_seed_is_lost() {
     let after = [REORDERED_STATE, r#"{"held":3}"#];
     let verdict = migrate_views([STATE, r#"{"held":10}"#], after, after);
     assert!(verdict != MigrationVerdict::Migrated, "the omitted summand is lost unnoticed");
 }
 
-/// A known issue: a sorted export hides that the import has changed the order of a hash map.
+/// A known issue: a sorted export hides the map's other order, which is the same after every import.
 #[test]
 #[should_panic(expected = "another winner of a tie counts as a loss")]
-fn a_tie_behind_a_sorted_export_is_no_loss() {
+fn a_tie_in_a_map_without_a_seed_is_no_loss() {
     let after = [STATE, r#"{"best":"y"}"#];
     let verdict = migrate_views([STATE, r#"{"best":"x"}"#], after, after);
     assert!(verdict == MigrationVerdict::Migrated, "another winner of a tie counts as a loss");
+}
+
+/// A known issue: only an import of the source would tell its list from a set.
+#[test]
+#[should_panic(expected = "the order of the list is lost unnoticed")]
+fn a_list_that_the_source_does_not_import_keeps_its_order() {
+    let limits = create_limits(FormatVersion::V4);
+    let source = load_deployment(build_array_module("unreachable", "$export_list"), 1, limits);
+    let target = build_array_module("(call $swap (i32.const 8))", "$export_set");
+    let verdict = Workload::new(&source).unwrap().migrate_to(&load_deployment(target, 2, limits));
+    assert!(
+        verdict.unwrap() != MigrationVerdict::Migrated,
+        "the order of the list is lost unnoticed"
+    );
 }

@@ -1,0 +1,134 @@
+//! Compares the answers of `query`, which can depend on the order of a hash map.
+//!
+//! Each new hash map has another seed, so repeated imports into one instance show which fields of the
+//! answer depend on an order. See journal/bug-query-depends-on-map-order.md.
+
+use std::collections::BTreeSet;
+
+use tailfold_module::format::Entry;
+
+use super::{
+    LostValue, Migration,
+    comparison::{MAX_F64_ERROR, list_losses_except, list_resets},
+    list_losses,
+};
+use crate::{RuntimeError, instance::Instance};
+
+/// A tie of two entries has the same winner in all these imports about once in a billion migrations.
+const MAX_IMPORT_COUNT: usize = 32;
+/// The relative difference between two sums of the same `f32` values that counts as rounding.
+const MAX_F32_ERROR: f64 = 1e-6;
+
+/// The answers of `query` on both sides of an import.
+#[derive(Clone, Copy)]
+pub struct Answers<'a> {
+    pub before: &'a [u8],
+    pub after: &'a [u8],
+    /// The answer of the source without any input.
+    pub initial: Option<&'a [u8]>,
+}
+
+impl Answers<'_> {
+    pub(super) fn list_resets(self) -> Vec<LostValue> {
+        let mut resets = list_resets(self.before, self.after, self.initial);
+        resets.retain(|reset| !reset.is_rounding_error(MAX_F64_ERROR));
+        resets
+    }
+
+    fn list_changes(self, varying_fields: &BTreeSet<String>, max_error: f64) -> Vec<LostValue> {
+        list_losses_except(self.before, self.after, self.initial, &|change| {
+            change.is_rounding_error(max_error) || varying_fields.contains(&change.field_path)
+        })
+    }
+}
+
+/// What repeated imports of one state have shown.
+#[derive(Default)]
+struct Variation {
+    /// The `field_path` of each value of the answer that has varied.
+    fields: BTreeSet<String>,
+    /// Whether all imports ran, and the order of their exports varied.
+    covers_orders: bool,
+}
+
+impl Migration<'_> {
+    /// Returns the values that `answers.after`, the answer of `copy`, has lost. `copy` runs the source,
+    /// has imported `state`, and has exported it in the same order if `has_same_order`.
+    pub(super) fn list_lost_answers(
+        &mut self,
+        copy: Instance,
+        state: &[u8],
+        has_same_order: bool,
+        answers: Answers<'_>,
+    ) -> Result<Vec<LostValue>, RuntimeError> {
+        let resets = answers.list_resets();
+        if !resets.is_empty() {
+            return Ok(resets);
+        }
+        // Few orders of a sum may round differently, so that no import shows one.
+        let max_error = if has_same_order { MAX_F64_ERROR } else { MAX_F32_ERROR };
+        let variation = self.repeat_import(copy, state, answers, max_error)?;
+        // A map without a seed has one order after every import, which can explain any change.
+        let is_conclusive = has_same_order || variation.covers_orders;
+        Ok(if is_conclusive { answers.list_changes(&variation.fields, max_error) } else { resets })
+    }
+
+    /// Returns the changes in `answers`, except those in the fields that the source, which `instance`
+    /// runs, derives from the order of a hash map. Leaves `instance` unchanged.
+    pub fn list_changed_answers(
+        &mut self,
+        instance: &mut Instance,
+        answers: Answers<'_>,
+    ) -> Result<Vec<LostValue>, RuntimeError> {
+        let mut variation = Variation::default();
+        let changes = answers.list_changes(&variation.fields, MAX_F64_ERROR);
+        if changes.is_empty() || !answers.list_resets().is_empty() {
+            return Ok(changes);
+        }
+        if self.source.get_module().has_entry(Entry::ExportState)
+            && let Ok(state) = self.export_state(instance)?
+            && let Some((copy, _)) = self.copy_state(self.source, &state)?
+        {
+            variation = self.repeat_import(copy, &state, answers, MAX_F64_ERROR)?;
+        }
+        Ok(answers.list_changes(&variation.fields, MAX_F64_ERROR))
+    }
+
+    /// Imports `state` into `copy` again until every changed field of `answers` has varied. Stops at an
+    /// import that does not restore `state`.
+    fn repeat_import(
+        &mut self,
+        mut copy: Instance,
+        state: &[u8],
+        answers: Answers<'_>,
+        max_error: f64,
+    ) -> Result<Variation, RuntimeError> {
+        let mut variation = Variation::default();
+        let (mut first_sample, mut has_other_order) = (None, false);
+        for _ in 0..MAX_IMPORT_COUNT {
+            if answers.list_changes(&variation.fields, max_error).is_empty()
+                || (first_sample.is_some() && !self.import_again(&mut copy, state)?)
+            {
+                return Ok(variation);
+            }
+            let exported = self.export_state(&mut copy)?.ok();
+            let exported = exported.filter(|other| list_losses(state, other, None).is_empty());
+            let Some((exported, answer)) = exported.zip(self.query_json(self.source, &mut copy)?)
+            else {
+                return Ok(variation);
+            };
+            let (first_export, first_answer) =
+                &*first_sample.get_or_insert_with(|| (exported.clone(), answer.clone()));
+            has_other_order |= exported != *first_export;
+            let sample = Answers { before: first_answer, after: &answer, ..answers };
+            let changes = sample.list_changes(&variation.fields, MAX_F64_ERROR);
+            variation.fields.extend(changes.into_iter().map(|change| change.field_path));
+        }
+        Ok(Variation { covers_orders: has_other_order, ..variation })
+    }
+
+    /// Returns whether the import has succeeded.
+    fn import_again(&mut self, copy: &mut Instance, state: &[u8]) -> Result<bool, RuntimeError> {
+        Ok(self.call_import(copy, Entry::ImportState, state, 0)?.is_ok())
+    }
+}
