@@ -10,8 +10,6 @@
 **Fix.** It charges each table entry as an instruction, 40 KiB for an indirect call, and 120 bytes for each branch and each local that is
 written within the target and read after it. Targets with fewer than 32 branches are skipped, to bound the estimate's own time.
 
-**Remains.** The estimate is a model, not a bound: 3,000 calls with 1,000 parameters and results each pass it and take over 1.9 GiB.
-Only a compiler with a memory limit would cover every shape.
+**Remained.** Calls with many parameters and results; see bug-calls-and-checks-evade-compile-estimate.md.
 
-**Tests.** `counts_branch_arguments_and_indirect_calls_as_compilation_memory`, and the expected failure
-`counts_the_values_of_calls_as_compilation_memory`.
+**Test.** `counts_branch_arguments_and_indirect_calls_as_compilation_memory`.

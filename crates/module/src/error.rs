@@ -11,6 +11,11 @@ pub enum ValidationError {
          function, and prevent inlining of its parts"
     )]
     FunctionTooComplex { size_bytes: usize, estimated_bytes: u64, limit_bytes: u64 },
+    #[error(
+        "the module is too complex to compile: its calls have {count} parameters and results, \
+         limit={limit}; pass the values in memory"
+    )]
+    TooManyCallValues { count: u64, limit: u64 },
     #[error("the module is neither binary WebAssembly nor valid WebAssembly text: {0}")]
     InvalidText(String),
     #[error("invalid module: {0}")]

@@ -189,16 +189,44 @@ fn counts_branch_arguments_and_indirect_calls_as_compilation_memory() {
     RUNTIME.prepare_module(interpreter.as_ref(), &GuestLimits::SMALL).unwrap();
 }
 
-/// Known issue: the compilation of this function takes over 1.9 GiB. The test does not compile it.
+/// Compiles nothing, because each of the modules would take gigabytes.
+fn check_refusal_before_compilation(fields: &str) {
+    let source = wat::parse_str(build_module(&format!("{APPLY} {fields}"))).unwrap();
+    let Err(refusal) = tailfold_module::instrument_module(&source) else {
+        panic!("the estimate accepts the module")
+    };
+    assert!(refusal.to_string().contains("too complex to compile"), "{refusal}");
+}
+
 #[test]
-#[should_panic(expected = "the estimate accepts the module")]
 fn counts_the_values_of_calls_as_compilation_memory() {
     let [types, constants, drops] = ["i32 ", "i32.const 0 ", "drop "].map(|text| text.repeat(1000));
-    let calls = "call $wide ".repeat(3000);
-    let source = build_module(&format!(
-        "{APPLY} (func $wide (param {types}) (result {types}) unreachable) (func {constants} {calls} {drops})"
-    ));
-    let result = tailfold_module::instrument_module(&wat::parse_str(source).unwrap());
-    let Err(refusal) = result else { panic!("the estimate accepts the module") };
-    assert!(refusal.to_string().contains("too complex to compile"), "{refusal}");
+    let callee = format!(
+        "(type $wide (func (param {types}) (result {types}))) (func $wide (type $wide) unreachable)"
+    );
+    let indirect_call = "i32.const 0 call_indirect (type $wide) ";
+    for (call, call_count, function_count) in
+        [("call $wide ", 3000, 1), (indirect_call, 3000, 1), ("call $wide ", 200, 100)]
+    {
+        let caller = format!("(func {constants} {} {drops})", call.repeat(call_count));
+        let callers = caller.repeat(function_count);
+        check_refusal_before_compilation(&format!("(table 1 funcref) {callee} {callers}"));
+    }
+    let branches = "i32.const 0 br_if 0 ".repeat(30_000);
+    check_refusal_before_compilation(&format!("(func (result {types}) {constants} {branches})"));
+}
+
+#[test]
+fn counts_the_checks_for_traps_as_compilation_memory() {
+    let [types, loads, drops] =
+        ["i32 ", "local.get 0 i32.load ", "drop "].map(|text| text.repeat(1000));
+    let choice = format!("local.get 0 if (param {types}) (result {types}) i32.eqz end ");
+    for body in [
+        "i32.load ".repeat(150_000),
+        "local.get 0 i32.div_s ".repeat(100_000),
+        "f32.reinterpret_i32 i32.trunc_f32_s ".repeat(50_000),
+        format!("{loads} {} {drops}", choice.repeat(100)),
+    ] {
+        check_refusal_before_compilation(&format!("(func (param i32) local.get 0 {body} drop)"));
+    }
 }
