@@ -21,6 +21,7 @@ use crate::{
     port::Port,
     shard::{Environment, Shard},
     sweeper::Sweeper,
+    utilization::IterationMeter,
 };
 
 /// Bounds the workloads that one poll takes from the queues of the guest pool.
@@ -47,6 +48,7 @@ pub struct Agent {
     next_tick_at: MonotonicTime,
     last_maintenance_at: MonotonicTime,
     sweeper: Sweeper,
+    iteration_meter: IterationMeter,
     /// The shard with which the next poll starts.
     first_shard: GroupId,
     /// For each application, the first of the consecutive polls that left several workloads lagging.
@@ -71,6 +73,7 @@ impl Agent {
             next_tick_at: MonotonicTime(0),
             last_maintenance_at: MonotonicTime(0),
             sweeper: Sweeper::default(),
+            iteration_meter: IterationMeter::default(),
             first_shard: GroupId(0),
             lagging_since: BTreeMap::new(),
             first_poll_at: None,
@@ -88,6 +91,12 @@ impl Agent {
     /// Keeps the result of `read_resident_bytes` within `budget`.
     pub fn set_memory_budget(&mut self, budget: MemoryBudget, read_resident_bytes: fn() -> usize) {
         self.host.memory.set_budget(budget, read_resident_bytes);
+    }
+
+    /// Lets leaders tell the delay of the agent's own work from a fault. `read_cpu_time` returns the
+    /// CPU time of the thread that polls the agent.
+    pub fn set_cpu_clock(&mut self, read_cpu_time: fn() -> Duration) {
+        self.iteration_meter.set_clock(read_cpu_time);
     }
 
     /// Returns the resident size, or without a budget the size of the instances and buffers.
@@ -238,6 +247,7 @@ impl Agent {
         self.next_tick_at = now + LEASE_RENEWAL_INTERVAL;
         self.host.metrics.inputs.increment(std::mem::take(&mut self.host.input_count));
         self.host.loop_time.handle_tick();
+        self.iteration_meter.handle_tick();
         if self.last_maintenance_at + MAINTENANCE_INTERVAL <= now {
             self.run_maintenance(now, network);
         }
@@ -310,6 +320,7 @@ impl StateMachine for Agent {
 
     fn poll(&mut self, now: Now, network: &mut dyn Network) -> Option<MonotonicTime> {
         let now = now.monotonic;
+        let iteration_cpu_us = self.iteration_meter.begin_iteration().as_micros();
         let budget_ns = self.host.loop_time.begin_phase(Phase::Poll) / QUEUE_BUDGET_DIVISOR;
         self.collect_jobs(now, network);
         if !self.is_ready {
@@ -330,6 +341,8 @@ impl StateMachine for Agent {
                     shard.detach_leader(environment);
                 }
                 shard.port.report.is_starting = !self.is_ready;
+                shard.port.report.iteration_cpu_us =
+                    iteration_cpu_us.try_into().unwrap_or(u32::MAX);
                 shard.port.report.is_saturated = !saturated_apps.is_empty();
                 shard.port.report.saturated_apps.clone_from(&saturated_apps);
                 deadline = select_earliest(deadline, shard.poll(environment, budget_ns));

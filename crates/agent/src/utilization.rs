@@ -1,5 +1,7 @@
 //! Measures how full an agent is, from which its leaders size each application's set of owners.
 
+use std::time::Duration;
+
 use tailfold_protocol::{AppId, MonotonicTime, agent::ResourceUse};
 
 use crate::application_table::ApplicationTable;
@@ -29,6 +31,36 @@ impl FoldTimeMeter {
             return ResourceUse { permille: used.permille.max(1000), largest_app: throttled_app };
         }
         used
+    }
+}
+
+/// Measures the CPU time of the event loop's iterations, which delays every answer to a leader.
+#[derive(Default)]
+pub struct IterationMeter {
+    read_cpu_time: Option<fn() -> Duration>,
+    /// The CPU time at the start of the current iteration.
+    iteration_start: Option<Duration>,
+    /// Of the current tick, then of the previous one.
+    maxima: [Duration; 2],
+}
+
+impl IterationMeter {
+    pub fn set_clock(&mut self, read_cpu_time: fn() -> Duration) {
+        self.read_cpu_time = Some(read_cpu_time);
+    }
+
+    /// Returns the CPU time of the longest iteration in this tick and the previous one.
+    pub fn begin_iteration(&mut self) -> Duration {
+        if let Some(time) = self.read_cpu_time.map(|read_cpu_time| read_cpu_time())
+            && let Some(start) = self.iteration_start.replace(time)
+        {
+            self.maxima[0] = self.maxima[0].max(time.saturating_sub(start));
+        }
+        self.maxima[0].max(self.maxima[1])
+    }
+
+    pub fn handle_tick(&mut self) {
+        self.maxima = [Duration::ZERO, self.maxima[0]];
     }
 }
 

@@ -253,6 +253,7 @@ impl Dispatcher {
         self.detector.extend_successor_timeout(now, link);
         link.channel.saturated_apps = report.saturated_apps;
         link.channel.is_starting = report.is_starting;
+        link.channel.iteration_cpu_time = Duration::from_micros(report.iteration_cpu_us.into());
         if is_first || !link.status.is_responsive() {
             self.next_check_at = self.next_check_at.min(now);
         }

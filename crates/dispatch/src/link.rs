@@ -68,6 +68,8 @@ pub(crate) struct Channel {
     pub busy_ticks: std::collections::BTreeMap<AppId, u32>,
     pub is_stopping: bool,
     pub is_starting: bool,
+    /// See `Report::iteration_cpu_us`.
+    pub iteration_cpu_time: Duration,
     pub load: Load,
     pub utilization: Utilization,
 }

@@ -25,7 +25,8 @@ const SLOW_ANSWER_FACTOR: u32 = 5;
 /// Puts slow agents on probation, and keeps them there while they stay slow. Runs once per tick.
 ///
 /// An agent that is slow because of its own load is left to the placement policy, because its workloads
-/// would make any other agent as slow.
+/// would make any other agent as slow. Gas can understate that load, so the CPU time that its event loop
+/// has measured is a reference too.
 pub(crate) fn detect_slow_agents(context: &Context<'_>, agent_table: &mut AgentTable) {
     let now = context.now.monotonic;
     let take_answer_time = |link: &mut Link| link.channel.take_mean_answer_time();
@@ -42,7 +43,8 @@ pub(crate) fn detect_slow_agents(context: &Context<'_>, agent_table: &mut AgentT
     let limit = MIN_SLOW_ANSWER_TIME.max(reference * SLOW_ANSWER_FACTOR);
     for (link, answer_time) in agent_table.links.iter_mut().zip(answer_times) {
         let Some(delay) = answer_time else { continue };
-        let is_slow = delay > limit && link.channel.load.total < BUSY_LOAD;
+        let is_slow = delay > limit.max(link.channel.iteration_cpu_time * SLOW_ANSWER_FACTOR)
+            && link.channel.load.total < BUSY_LOAD;
         link.channel.slow_tick_count = if is_slow { link.channel.slow_tick_count + 1 } else { 0 };
         let degradation =
             Degradation { node: link.node, kind: DegradationKind::Answers, delay, reference };

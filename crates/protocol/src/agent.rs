@@ -182,6 +182,9 @@ pub struct Report {
     /// Whether the agent has yet to load the modules that were the latest at its start.
     #[serde(default, with = "crate::version::since_v4")]
     pub is_starting: bool,
+    /// The most CPU time that one recent iteration of the agent's event loop has used.
+    #[serde(default, with = "crate::version::since_v4")]
+    pub iteration_cpu_us: u32,
 }
 
 /// An event that an agent reports to a leader.

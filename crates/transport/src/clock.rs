@@ -1,5 +1,7 @@
 //! The system clocks.
 
+use std::time::Duration;
+
 use rustix::time::{ClockId, clock_gettime};
 use tailfold_protocol::{MonotonicTime, Now, Timestamp};
 
@@ -41,4 +43,10 @@ impl Clock {
 fn read_micros(clock: ClockId) -> i64 {
     let time = clock_gettime(clock);
     time.tv_sec * 1_000_000 + time.tv_nsec / 1_000
+}
+
+/// Returns the CPU time that the calling thread has used.
+pub fn read_thread_cpu_time() -> Duration {
+    let time = clock_gettime(ClockId::ThreadCPUTime);
+    time.try_into().expect("CPU time is not negative")
 }

@@ -1,6 +1,6 @@
 //! Failures and planned moves of agents and leaders.
 
-use std::time::Duration;
+use std::{cell::Cell, time::Duration};
 
 use tailfold_agent::AgentConfig;
 use tailfold_dispatch::{DispatchConfig, TakeoverPolicy};
@@ -256,6 +256,21 @@ fn a_slow_agent_is_named_and_gets_no_workloads_until_it_recovers() {
     cluster.run_load(3000);
     assert_eq!(cluster.get_status().degradations, []);
     assert!(cluster.list_owners().contains(&owner));
+}
+
+#[test]
+fn an_agent_that_its_own_guests_delay_is_not_named() {
+    fn read_cpu_time<const ITERATION_MS: u32>() -> Duration {
+        thread_local!(static READ_COUNT: Cell<u32> = const { Cell::new(0) });
+        Duration::from_millis((READ_COUNT.replace(READ_COUNT.get() + 1) * ITERATION_MS).into())
+    }
+    let clocks: [fn() -> Duration; 2] = [read_cpu_time::<43>, read_cpu_time::<1>];
+    for (read_cpu_time, expected_count) in clocks.into_iter().zip([0, 1]) {
+        let (mut cluster, owner) = start_loaded(3, TakeoverPolicy::default());
+        cluster.get_agent(owner).machine.set_cpu_clock(read_cpu_time);
+        freeze_periodically(&mut cluster, owner, 100, (43, 4));
+        assert_eq!(cluster.get_status().degradations.len(), expected_count);
+    }
 }
 
 #[test]
