@@ -12,6 +12,6 @@ the copy was outdated.
 outage. Requiring a majority of readable nodes was rejected: one node with a route must be able to continue the backup.
 
 **Cost.** One small write without a sync in each probe. If the archive is replaced by an older copy, a node that cannot
-read it delays the backup until it can or is stopped.
+read it delayed the backup; see bug-unreadable-archive-stops-backup-after-rollback.md.
 
 **Tests.** `an_outage_of_the_archive_does_not_move_the_backup_to_a_copy`, in the simulator.

@@ -26,8 +26,10 @@ pub struct NodeBackup {
 #[derive(Default)]
 pub(crate) struct ArchiveState {
     pub health: ArchiveHealth,
-    /// The latest `metadata_batch` of any peer.
-    pub peer_batch: Option<BatchId>,
+    /// The health of each other log node, or `None` if it does not respond.
+    pub peers: Vec<Option<ArchiveHealth>>,
+    /// The latest `metadata_batch` that this node has ever found at its URL.
+    pub highest_batch: Option<BatchId>,
     /// When an upload of this node was last found failed or overdue.
     pub stalled_at: Option<MonotonicTime>,
     /// When a replica last followed a leader that cannot use the archive.
@@ -37,6 +39,23 @@ pub(crate) struct ArchiveState {
     /// Whether each replica has files that only the source of a restore holds.
     has_remote_files: BTreeMap<GroupId, bool>,
     pub common_period: CommonPeriod,
+}
+
+impl ArchiveState {
+    fn find_peer_batch(&self) -> Option<BatchId> {
+        self.peers.iter().flatten().filter_map(|peer| peer.metadata_batch).max()
+    }
+
+    /// Returns whether the shared archive has lost the batches after `found`: this node has read one
+    /// of them, a majority of the log nodes has none, and no peer can still read one.
+    fn is_archive_rolled_back(&self, found: Option<BatchId>) -> bool {
+        let peers = self.peers.iter().flatten().filter(|peer| peer.has_seen_marker);
+        let (later, others): (Vec<&ArchiveHealth>, _) =
+            peers.partition(|peer| peer.metadata_batch > found);
+        found < self.highest_batch
+            && 2 * (others.len() + 1) > self.peers.len() + 1
+            && later.iter().all(|peer| peer.failure_seconds.is_some())
+    }
 }
 
 impl BatchHeader {
@@ -80,7 +99,7 @@ impl NodeBackup {
         let chain = Chain { archive, group: GroupId::METADATA };
         let (own_batch, peer_batch) = {
             let state = self.lock_state();
-            (state.health.metadata_batch, state.peer_batch)
+            (state.health.metadata_batch, state.find_peer_batch())
         };
         let found = match own_batch.max(peer_batch) {
             Some(id) if chain.read_header(id.number)?.map(BatchHeader::get_id) == Some(id) => {
@@ -89,9 +108,11 @@ impl NodeBackup {
             _ => chain.find_end(chain.read_index()?)?.header.map(BatchHeader::get_id),
         };
         // An upload of the metadata group can have set a later one meanwhile.
-        let batch = &mut self.lock_state().health.metadata_batch;
+        let mut state = self.lock_state();
+        state.highest_batch = state.highest_batch.max(own_batch).max(found);
+        let batch = &mut state.health.metadata_batch;
         *batch = if *batch == own_batch { found } else { found.max(*batch) };
-        match peer_batch.filter(|id| found < Some(*id)) {
+        match peer_batch.filter(|id| found < Some(*id) && !state.is_archive_rolled_back(found)) {
             None => Ok(()),
             Some(id) => Err(StorageError::new_unavailable(
                 &chain.get_batch_name(id.number),

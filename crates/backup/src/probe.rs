@@ -50,6 +50,7 @@ impl ArchiveProbe {
         executor: &dyn Executor,
         peers: &[Option<ArchiveHealth>],
     ) {
+        peers.clone_into(&mut node.lock_state().peers);
         let reaches_all_nodes = peers.iter().all(Option::is_some);
         let peers: Vec<_> = peers.iter().flatten().copied().collect();
         if !storage.has_archive() {
@@ -88,7 +89,6 @@ impl ArchiveProbe {
             let recorded = take_frame::<BatchId>("record", &mut storage.get_archive_record()).ok();
             state.health.metadata_batch = state.health.metadata_batch.or(recorded);
         }
-        state.peer_batch = peers.iter().filter_map(|peer| peer.metadata_batch).max();
         (state.health.led_period, state.health.led_period_count) =
             state.common_period.update_period(now, &peers).unwrap_or_default();
         state.health.reaches_all_nodes = reaches_all_nodes;
@@ -140,7 +140,10 @@ fn probe_archive(
     let verify_marker =
         if may_be_new { Storage::verify_new_archive } else { Storage::verify_archive };
     let result = verify_marker(storage).and_then(|()| node.verify_shared_archive(storage));
-    let batch = node.lock_state().health.metadata_batch;
+    let batch = {
+        let state = node.lock_state();
+        state.health.metadata_batch.max(state.highest_batch)
+    };
     if let Some(Err(error)) = batch.map(|id| storage.write_archive_record(&encode_frame(&id))) {
         tracing::debug!(%error, "cannot record the latest batch of the archive");
     }

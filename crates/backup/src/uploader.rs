@@ -204,6 +204,10 @@ impl GroupBackup {
         }
         let indexed_time = uploader.maintenance.get_indexed_time();
         let mut status = self.build_group_status(now)?;
+        if let (BackupRequest::Verify { time }, Some(result)) = (request, &mut status.verification)
+        {
+            self.uploader.as_ref()?.maintenance.add_earlier_repairs(result, time);
+        }
         // A restore cannot always tell a refused batch from a missing one. It notices the absence of
         // those that the index counts, so only these are confirmed.
         if matches!(request, BackupRequest::Upload { time } if indexed_time < Some(time)) {

@@ -10,7 +10,10 @@ use std::{
     time::Duration,
 };
 
-use tailfold_protocol::{GroupId, LogIndex, MonotonicTime, Timestamp, backup::BackupStatus};
+use tailfold_protocol::{
+    GroupId, LogIndex, MonotonicTime, Timestamp,
+    backup::{BackupStatus, MAX_DAMAGED_OBJECT_COUNT, Verification},
+};
 use tailfold_storage::{GroupStore, StorageError};
 
 pub(super) use self::worker::JobContext;
@@ -51,7 +54,7 @@ pub(super) struct Maintenance {
     entry_bytes: u64,
     /// The earliest time that was requested and is not indexed. The callers repeat their requests.
     index_time: Option<Timestamp>,
-    /// A verification must start at or after this time.
+    /// The earliest requested time at or after which no complete verification has started.
     verification_time: Option<Timestamp>,
     /// The end of the last pass of the scrub, or the election.
     scrubbed_at: MonotonicTime,
@@ -105,7 +108,18 @@ impl Maintenance {
     }
 
     pub fn request_verification(&mut self, time: Timestamp) {
-        self.verification_time = self.verification_time.max(Some(time));
+        let verified_time = self.report.verification.as_ref().map(|result| result.started_at);
+        let times = self.verification_time.into_iter().chain([time]);
+        self.verification_time = times.filter(|time| Some(*time) > verified_time).min();
+    }
+
+    /// Adds to `result` what the earlier passes since `time` have repaired, which its own pass has
+    /// therefore found intact.
+    pub fn add_earlier_repairs(&self, result: &mut Verification, time: Timestamp) {
+        let repairs = self.report.repairs.iter();
+        let earlier = repairs.filter(|(start, _)| (time..result.started_at).contains(start));
+        result.damaged_objects.extend(earlier.map(|(_, object)| object.clone()));
+        result.damaged_objects.truncate(MAX_DAMAGED_OBJECT_COUNT);
     }
 
     pub fn get_uploaded_checkpoint(&self) -> Option<CheckpointRef> {

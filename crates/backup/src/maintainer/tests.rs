@@ -101,3 +101,17 @@ fn the_index_is_updated_during_the_upload_of_a_checkpoint() {
     assert_eq!(leader.maintenance.get_indexed_time(), Some(Timestamp(3)));
     assert!(leader.maintenance.has_unpublished_checkpoint());
 }
+
+#[test]
+fn a_later_request_does_not_postpone_the_verification_of_an_earlier_one() {
+    let mut leader = Leader::start();
+    for number in 2_u64..5 {
+        let time = Timestamp(number.cast_signed());
+        for requested_time in [time, Timestamp(time.0 + 1)] {
+            leader.maintenance.request_verification(requested_time);
+        }
+        leader.run_jobs(number);
+        let result = leader.maintenance.report.verification.as_ref();
+        assert_eq!(result.map(|result| result.started_at), Some(time));
+    }
+}

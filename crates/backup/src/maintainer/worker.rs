@@ -11,7 +11,7 @@ use std::{
 
 use tailfold_protocol::{
     Timestamp,
-    backup::{DamagedObject, Period, Verification},
+    backup::{DamagedObject, MAX_DAMAGED_OBJECT_COUNT, Period, Verification},
     machine::JobClass,
 };
 use tailfold_storage::{DurableCheckpoint, GroupStore, Storage, StorageError};
@@ -104,6 +104,8 @@ pub(super) struct Report {
     /// The objects that are not repaired, by name.
     pub damaged_objects: BTreeMap<String, DamagedObject>,
     pub verification: Option<Verification>,
+    /// The latest objects that complete passes have repaired, after the start time of each pass.
+    pub repairs: Vec<(Timestamp, DamagedObject)>,
     pub is_verifying: bool,
     /// These two are reported once.
     pub uploaded_checkpoint: Option<CheckpointRef>,
@@ -286,6 +288,10 @@ impl Worker {
             .damaged_objects
             .extend(unrepaired.map(|object| (object.name.clone(), object.clone())));
         if !report.is_verifying {
+            let Verification { started_at, damaged_objects, .. } = &verifier.result;
+            let repaired = damaged_objects.iter().filter(|object| object.is_repaired);
+            report.repairs.splice(..0, repaired.map(|object| (*started_at, object.clone())));
+            report.repairs.truncate(MAX_DAMAGED_OBJECT_COUNT);
             report.verification = self.verifier.take().map(|verifier| verifier.result);
         }
         Ok(read_bytes)

@@ -508,6 +508,58 @@ fn repeated_requests_for_a_verification_do_not_restart_its_pass() {
 }
 
 #[test]
+fn a_later_verification_does_not_hide_the_damage_that_an_earlier_one_has_repaired() {
+    let mut simulation = start_simulation(|config| config.scrub_interval = Duration::from_hours(1));
+    let list_damaged_names = |simulation: &mut Simulation, time| loop {
+        let mut backup = simulation.request_backup(BackupRequest::Verify { time }).unwrap();
+        let result = backup.groups.remove(&GroupId::METADATA).unwrap().verification;
+        if let Some(result) = result.filter(|result| result.started_at >= time) {
+            return Vec::from_iter(result.damaged_objects.into_iter().map(|object| object.name));
+        }
+        assert!(simulation.get_true_time().duration_since(time) < MAX_STALL, "no pass ends");
+        simulation.run_for(POLL_INTERVAL).unwrap();
+    };
+    // The scrub repairs nothing without a request, and a checkpoint would.
+    simulation.traffic.next_operation_at = None;
+    simulation.run_for(MAX_STALL).unwrap();
+    let first_time = simulation.get_true_time();
+    let mut names = simulation.get_bucket().copy_objects().into_keys();
+    let name = names.find(|name| name.ends_with("backup/cluster")).unwrap();
+    simulation.get_bucket().apply_change((name, None));
+    assert_eq!(list_damaged_names(&mut simulation, first_time), ["backup/cluster"]);
+    let second_time = simulation.get_true_time();
+    assert_eq!(list_damaged_names(&mut simulation, second_time), [""; 0]);
+    // The first caller can still be waiting for another group.
+    assert_eq!(list_damaged_names(&mut simulation, first_time), ["backup/cluster"]);
+}
+
+#[test]
+fn a_node_that_cannot_read_the_archive_does_not_stop_the_backup_after_a_rollback() {
+    for restarts_nodes in [false, true] {
+        let mut simulation =
+            start_simulation(|config| config.archive_after = Duration::from_hours(1));
+        let earlier_objects = simulation.get_bucket().copy_objects();
+        simulation.run_for(MAX_STALL).unwrap();
+        let (node, refusing_bucket) =
+            (simulation.find_leading_node(GroupId::METADATA), Bucket::new(Objects::new(), 0));
+        refusing_bucket.lock_faults().is_down = true;
+        simulation.world.kill_process(node);
+        simulation.get_bucket().lock_faults().substitutes.insert(node, refusing_bucket);
+        simulation.start_node(node).unwrap();
+        if restarts_nodes {
+            simulation.restart_log_nodes(|bucket| replace_objects(bucket, earlier_objects));
+        } else {
+            simulation.run_for(MAX_STALL).unwrap();
+            replace_objects(simulation.get_bucket(), earlier_objects);
+        }
+        simulation.run_for(2 * MAX_STALL).unwrap();
+        simulation.check_reported_time();
+        let backup = simulation.request_backup(BackupRequest::GetStatus).unwrap();
+        assert_eq!(backup.list_failing_nodes(), [node], "restarts_nodes={restarts_nodes}");
+    }
+}
+
+#[test]
 fn nodes_that_cannot_read_the_backup_at_their_first_start_restore_it_at_their_next() {
     let mut scheduler = Scheduler::new(0);
     let profile = Profile {
