@@ -9,8 +9,9 @@ the directories with the WAL's groups.
 **Fix.** `--inputs` applies the WAL's entries in memory, opens only a store that has a manifest, prints what it can, and
 then fails with each omission. Both forms report a WAL without files, and a replica without a directory.
 
-**Open.** Archived segments are not read, because a data directory has neither the archive's address nor its credentials.
-The error now says so. An option for the node's configuration was not tried.
+**Archived segments** were not read, because a data directory has neither the archive's address nor its credentials. `--inputs` now takes
+both as the node does, from the `node.toml` beside the data directory or from `--config`. It also reads the source of a restore. A missing
+configuration or missing credentials are an error only for a shard that needs the archive, so the local inputs can always be exported.
 
-**Tests:** `prints_the_inputs_in_the_wal_and_reports_missing_files`, and the expected failure
-`refusal-inspect-reads-no-archive`.
+**Tests:** `prints_the_inputs_in_the_wal_and_reports_missing_files` and
+`prints_archived_inputs_with_the_hashes_of_their_idempotency_keys`.

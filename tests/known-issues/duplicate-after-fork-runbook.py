@@ -1,7 +1,8 @@
 """A virtual machine is restored with its memory, and the history forks. The operator follows
 "Forked history" in docs/operations.md: producers resend with their idempotency keys, and the
 exported inputs that the cluster still lacks are appended. Each payment is then saved once, also a
-lost one whose payload equals that of a new one. Control: all payloads differ."""
+lost one without an idempotency key whose payload equals that of a new one. Control: only a lost one
+with a key has such a payload."""
 
 import json
 import os
@@ -48,6 +49,15 @@ def check_fork_runbook(is_control: bool) -> Result:
             require(status == 200, f"read returned {status}")
             return list(map(json.loads, body.splitlines()))
 
+        def export_inputs() -> list[dict]:
+            cluster.stop_nodes("log-0")
+            data_directory = cluster.get_node_directory("log-0") / "data"
+            export = subprocess.check_output(
+                [BINARY, "inspect", data_directory, "--inputs", "ledger"], text=True
+            )
+            print(export, file=sys.stderr)
+            return list(map(json.loads, export.splitlines()))
+
         cluster.start_cluster()
         cluster.deploy_module("ledger", build_digit_module(1))
         send_payments(["before-0"])
@@ -62,6 +72,7 @@ def check_fork_runbook(is_control: bool) -> Result:
         cluster.start_nodes("log-1")
         lost_names = [f"lost-{index}" for index in range(5)]
         require(set(send_payments(lost_names)) == {200}, "an append failed")
+        append_without_key("keyless")
         wait_until(
             lambda: time.sleep(0.3) or cluster.get_status()["shards"][0]["leader"], 10, "a leader"
         )
@@ -88,27 +99,28 @@ def check_fork_runbook(is_control: bool) -> Result:
             "the report of the fork",
         )
 
-        cluster.stop_nodes("log-0")
-        export = subprocess.run(
-            [BINARY, "inspect", cluster.get_node_directory("log-0") / "data", "--inputs", "ledger"],
-            capture_output=True,
-            text=True,
-            check=True,
-        ).stdout
-        print(export, file=sys.stderr)
+        intact_inputs = export_inputs()
         cluster.empty_data_directory("log-0")
         cluster.start_nodes("log-0")
-        # The producer of the last lost payment cannot resend it.
+        # The producers of the last two lost payments cannot resend them.
         send_payments(["before-0", *lost_names[:-1], "after-0", "after-1"])
-        new_name = "new" if is_control else lost_names[-1]
-        append_without_key(new_name)
-        exported = list(map(json.loads, export.splitlines()))
-        lost_counts = Counter(record["text"] for record in exported)
-        lost_counts -= Counter(record["text"] for record in read_inputs())
-        for text in lost_counts.elements():
-            append_without_key(text)
+        new_names = [lost_names[-1], "new" if is_control else "keyless"]
+        for name in new_names:
+            append_without_key(name)
+        wait_until(lambda: time.sleep(0.5) or not cluster.list_problems(), 60, "the catch-up")
+        current_inputs = export_inputs()
+        cluster.start_nodes("log-0")
+        hashes = {record.get("idempotency_key_hash") for record in current_inputs} - {None}
+        keyless_counts = Counter(
+            record["text"] for record in current_inputs if "idempotency_key_hash" not in record
+        )
+        for record in intact_inputs:
+            if "idempotency_key_hash" not in record and keyless_counts[record["text"]] > 0:
+                keyless_counts[record["text"]] -= 1
+            elif record.get("idempotency_key_hash") not in hashes:
+                append_without_key(record["text"])
         actual = Counter(record["text"] for record in read_inputs())
-        expected = Counter(["before-0", *lost_names, "after-0", "after-1", new_name])
+        expected = Counter(["before-0", *lost_names, "keyless", "after-0", "after-1", *new_names])
         return actual == expected, (
             f"missing_count={(expected - actual).total()} duplicate_count={(actual - expected).total()}"
         )

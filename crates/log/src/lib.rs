@@ -29,4 +29,6 @@ pub use server::{
     prepare_data_directory, prepare_restore, prepare_restore_with, read_source_map,
     read_source_shard, run_node,
 };
-pub use stored_inputs::{list_wal_replicas, visit_stored_inputs};
+pub use stored_inputs::{
+    KeyHashes, list_wal_replicas, open_inspection_storage, visit_stored_inputs,
+};

@@ -2,18 +2,21 @@
 
 use std::{path::Path, sync::Arc};
 
+use tailfold_backup::open_sources;
 use tailfold_protocol::{
     AppId, GroupId, Timestamp, WorkloadIndex,
-    records::InputBatch,
+    records::{InputBatch, InputRecord, hash_payload},
     replication::{EntryKind, LogPosition},
 };
 use tailfold_shard_state::{ShardState, WorkloadTable};
 use tailfold_storage::{
-    GroupStore, ManualExecutor, Query, ReadResult, Storage, StorageError, StoreConfig,
+    ArchiveOpener, GroupStore, KeyRecord, ManualExecutor, ObjectStores, Query, ReadResult, Storage,
+    StorageError, StoreConfig,
     fs::OsFileSystem,
     inspect_store,
     wal::{Entry, Recovery},
 };
+use tailfold_transport::config::NodeConfig;
 
 use crate::{
     node::{NodeError, get_group_directory},
@@ -33,23 +36,51 @@ pub fn list_wal_replicas(recovery: &Recovery) -> Result<Vec<GroupId>, NodeError>
     Ok(groups)
 }
 
+/// Returns a storage that reads the archive and the source of the restore of `config`. Sends no request.
+pub fn open_inspection_storage(config: Option<&NodeConfig>) -> Result<Storage, StorageError> {
+    let mut storage = Storage::new(StoreConfig::default(), Arc::new(OsFileSystem));
+    let Some(NodeConfig { cluster_id, archive, restore, .. }) = config else { return Ok(storage) };
+    if let Some(archive) = archive {
+        storage = storage.with_archive(ObjectStores.open_archive(archive, cluster_id)?);
+    }
+    if let Some(restore) = restore {
+        storage = storage.with_sources(open_sources(&ObjectStores, restore)?);
+    }
+    Ok(storage)
+}
+
+/// The hashes of a shard's idempotency keys, sorted by their records.
+#[derive(Default)]
+pub struct KeyHashes(Vec<(KeyRecord, u128)>);
+
+impl KeyHashes {
+    /// Returns the hash of the key that was saved with the offset, timestamp and payload of `input`.
+    /// A key's record names no workload, so several can match, and the result is then `Some(None)`.
+    pub fn find_hash(&self, input: &InputRecord<'_>) -> Option<Option<u128>> {
+        let InputRecord { offset, timestamp, data, .. } = *input;
+        let expected = KeyRecord { offset, timestamp, payload_hash: hash_payload(data) };
+        let start = self.0.partition_point(|(record, _)| *record < expected);
+        let mut matches = self.0[start..].iter().take_while(|(record, _)| *record == expected);
+        matches.next().map(|(_, hash)| matches.next().is_none().then_some(*hash))
+    }
+}
+
 /// Passes the retained inputs of `app` in `shard` that are stamped after `time` to `visit`, by
 /// workload key and in offset order. Applies `wal_entries` in memory, and writes nothing. Blocks.
 pub fn visit_stored_inputs<E: From<StorageError>>(
-    data_directory: &Path,
+    (storage, data_directory): (&Storage, &Path),
     (shard, wal_entries): (GroupId, Vec<Entry>),
     app: AppId,
     time: Timestamp,
-    mut visit: impl FnMut(&str, &InputBatch) -> Result<(), E>,
+    mut visit: impl FnMut(&str, &InputBatch, &KeyHashes) -> Result<(), E>,
 ) -> Result<(), E> {
-    let storage = Storage::new(StoreConfig::default(), Arc::new(OsFileSystem));
     let (path, mut workloads) =
         (get_group_directory(data_directory, shard), WorkloadTable::default());
     let load_workload = &mut |index, state: &[u8]| workloads.load_workload(index, state);
     // Opening would create a missing manifest.
     inspect_store(Arc::new(OsFileSystem), &path, shard, false, |_| {})?;
     let (mut store, checkpoint) =
-        GroupStore::open(&storage, &path, shard, ManualExecutor::new(), 0, load_workload)?;
+        GroupStore::open(storage, &path, shard, ManualExecutor::new(), 0, load_workload)?;
     let (base, mut state) = match checkpoint {
         None => (INITIAL_POSITION, ShardState::default()),
         Some(checkpoint) => (
@@ -64,6 +95,10 @@ pub fn visit_stored_inputs<E: From<StorageError>>(
             state.apply_entry(&entry.data, &mut store, &mut ())?;
         }
     }
+    // A damaged file of keys is reported after the inputs.
+    let mut key_hashes = KeyHashes::default();
+    let key_result = store.visit_keys(time, |hash, record| key_hashes.0.push((record, hash)));
+    key_hashes.0.sort_unstable();
     let workloads = state.workloads.iter_from(WorkloadIndex(0));
     for (index, workload) in workloads.filter(|(_, workload)| workload.app == app) {
         let mut from =
@@ -76,9 +111,10 @@ pub fn visit_stored_inputs<E: From<StorageError>>(
             && let Some(last) = inputs.iter().last()
         {
             from = last.map_err(StorageError::Malformed)?.offset + 1;
-            visit(&workload.key, &inputs)?;
+            visit(&workload.key, &inputs, &key_hashes)?;
         }
     }
+    key_result?;
     let reason = format!("the WAL does not continue the checkpoint at index {}", base.index);
     log.map(drop).ok_or_else(|| StorageError::Corrupt { path, reason }.into())
 }

@@ -28,7 +28,7 @@ const BUCKETS_PER_PARTITION: usize = BUCKETS_PER_PAGE * PAGES_PER_PARTITION;
 const LEVEL_RESERVE_DIVISOR: u64 = 64;
 
 /// The input that an idempotency key was first used for.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct KeyRecord {
     pub offset: InputOffset,
     pub timestamp: Timestamp,
@@ -221,6 +221,16 @@ impl KeyRun {
         let bucket = compute_bucket(hash, partitions.len());
         let (filter, _) = partitions.get(bucket / BUCKETS_PER_PARTITION)?.filter.get()?;
         Some(filter.list_fingerprints(bucket % BUCKETS_PER_PARTITION))
+    }
+
+    /// Passes each hash and its record to `visit`. Blocks.
+    pub fn visit_keys(&self, visit: &mut impl FnMut(u128, KeyRecord)) -> Result<(), StorageError> {
+        let mut cursor = RunCursor::open(self)?;
+        while let Some(KeyEntry { hash, record }) = cursor.entries.pop() {
+            visit(hash, record);
+            cursor.refill_entries()?;
+        }
+        Ok(())
     }
 
     pub fn start_search(&self) -> RunSearch<'_> {

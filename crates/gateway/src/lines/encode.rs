@@ -54,8 +54,20 @@ impl LineEncoder {
         self.write_input_fields(record, origin);
     }
 
-    pub fn write_keyed_input(&mut self, key: &str, record: &InputRecord<'_>) {
+    /// `key_hash` is `Some(None)` if the hash of the idempotency key is ambiguous.
+    pub fn write_keyed_input(
+        &mut self,
+        key: &str,
+        key_hash: Option<Option<u128>>,
+        record: &InputRecord<'_>,
+    ) {
         self.write_value(r#"{"key":"#, key);
+        if let Some(hash) = key_hash {
+            self.write_value(
+                r#","idempotency_key_hash":"#,
+                &hash.map(|hash| format!("{hash:032x}")),
+            );
+        }
         self.write_raw(",");
         self.write_input_fields(record, None);
     }

@@ -85,6 +85,23 @@ impl GroupStore {
         self.list_memtables().rev().find_map(|memtable| memtable.keys.get(&hash).copied())
     }
 
+    /// Passes the hash and the record of each stored key that is stamped after `time` to `visit`. Blocks.
+    pub fn visit_keys(
+        &self,
+        time: Timestamp,
+        mut visit: impl FnMut(u128, KeyRecord),
+    ) -> Result<(), StorageError> {
+        let visit = &mut |hash, record: KeyRecord| {
+            if record.timestamp > time {
+                visit(hash, record);
+            }
+        };
+        let unflushed = self.list_memtables().flat_map(|memtable| &memtable.keys);
+        unflushed.for_each(|(hash, record)| visit(*hash, *record));
+        let mut runs = self.manifest.key_runs.iter().filter(|run| run.extent.last_time > time);
+        runs.try_for_each(|run| run.visit_keys(visit))
+    }
+
     pub fn get_key_files(&self) -> KeyFiles {
         KeyFiles(self.manifest.clone())
     }
