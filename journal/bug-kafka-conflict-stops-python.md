@@ -12,12 +12,16 @@ have such batches in flight and renumber them. But they never retry one in the o
 gets a retriable error, and the retry continues the stream with a new `start`, like an expired one. It needs format version 4, whose
 resumption fences any delayed part of the refused batch. The cost is one retry backoff.
 
+At first only the refusing connection knew the gap, so a producer that reconnected failed. The gateway now stores the refusal in one
+shard before it answers, and a resumption reads every shard. That costs one commit for each refused batch. If the write fails, the
+producer still gets its error, and can continue on that connection.
+
 **What remains.**
 
-- Only the refusing connection knows the gap. Storing it would add a write on every shard to each refusal, and was not built.
 - No fix exists for kafka-python 3.0. Its `classify_batch_error` makes every final code fatal to the producer, whatever the broker, except
   `OUT_OF_ORDER_SEQUENCE_NUMBER`, `UNKNOWN_PRODUCER_ID` and `INVALID_PRODUCER_EPOCH`. Those name a false cause, make it drop its other
   pending batches, and make the Java client resend the invalid one. Acknowledging the conflict is the loss that was fixed.
 
-**Tests.** `a_producer_that_keeps_its_epoch_continues_after_a_key_conflict`, and the expected failure
-`a_producer_that_keeps_its_epoch_continues_on_another_connection`.
+**Tests.** `a_producer_that_keeps_its_epoch_continues_after_a_key_conflict` and
+`a_producer_that_keeps_its_epoch_continues_on_another_connection`. The expected failure is
+`test_kafka_python_continues_after_an_invalid_record`.

@@ -1,6 +1,7 @@
 """What stock producers save and report for invalid records, idempotency keys and their settings."""
 
 import confluent_kafka
+import kafka
 import pytest
 from harness import LIBRARIES, Cluster, build_lines, wait_until
 from test_clients import build_config
@@ -47,3 +48,21 @@ def test_librdkafka_continues_after_invalid_records_and_a_resend_saves_nothing(
         assert saved_indexes == {index for index in range(100) if index % 10}
         assert cluster.count_inputs(app) == 90
         saved_indexes.clear()
+
+
+@pytest.mark.xfail(strict=True, raises=kafka.errors.InvalidRecordError, reason="a known issue")
+def test_kafka_python_continues_after_an_invalid_record(cluster: Cluster) -> None:
+    app = cluster.deploy_echo()
+    producer = kafka.KafkaProducer(
+        bootstrap_servers=cluster.description["kafka_address"],
+        security_protocol="SASL_PLAINTEXT",
+        sasl_mechanism="PLAIN",
+        sasl_plain_username="any",
+        sasl_plain_password=cluster.description["token"],
+    )
+    try:
+        with pytest.raises(kafka.errors.InvalidRecordError):
+            producer.send(app, key=None, value=b"invalid").get(60)
+        producer.send(app, key=b"m0", value=b"valid").get(60)
+    finally:
+        producer.close(0)

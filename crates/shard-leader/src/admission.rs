@@ -66,6 +66,9 @@ pub fn check_request(
                 }
                 // Otherwise each new epoch would save the parts for the other shards again.
                 KafkaCommand::ResumeStream { .. } => check_disks(context),
+                KafkaCommand::RecordRefusal { .. } if state.active_version < FormatVersion::V4 => {
+                    Err(build_activation_error(context))
+                }
                 KafkaCommand::SealStream { .. } | KafkaCommand::RecordWarning(_)
                     if state.active_version < FormatVersion::V3 =>
                 {

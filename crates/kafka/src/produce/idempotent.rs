@@ -9,7 +9,8 @@
 //! Both clients retry from their oldest pending batch. So that batch is known once the connection
 //! receives sequence 0, or a sequence that it has already passed.
 //! aiokafka keeps its epoch instead, and continues after the refused batch's sequences. That gap is
-//! accepted once a retry shows that the producer does not renumber.
+//! accepted once a retry shows that the producer does not renumber. A shard stores it for the
+//! producer's other connections.
 //! A renumbering that this does not prevent is left to [`super::renumbering`].
 //! journal/kafka-producer-errors.md has the clients' rules.
 
@@ -20,16 +21,19 @@ use kafka_protocol::{
     ResponseError,
     messages::{InitProducerIdRequest, InitProducerIdResponse, ProducerId},
 };
-use tailfold_protocol::kafka::{
-    KafkaProducerId, StreamId,
-    sequences::{BatchId, FirstBatch, WIRE_SEQUENCE_MODULUS},
+use tailfold_protocol::{
+    AppId,
+    kafka::{
+        KafkaProducerId, StreamId,
+        sequences::{BatchId, FirstBatch, WIRE_SEQUENCE_MODULUS},
+    },
 };
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::{
     PendingAppend,
     key_conflicts::build_late_conflict_error,
-    parts::{PartSender, allocate_id, has_history},
+    parts::{PartSender, allocate_id, has_history, store_refusal},
     renumbering::EpochResults,
     segments::divide_batch,
     validation::InputBatch,
@@ -55,6 +59,11 @@ fn is_content_error(code: ResponseError) -> bool {
 
 fn build_predecessor_error() -> Refusal {
     Refusal::new(ResponseError::RequestTimedOut, "an earlier batch of the producer has failed")
+}
+
+fn identify_stream(caller: &Caller, app: AppId, partition: i32, producer_id: i64) -> StreamId {
+    let scope_hash = xxh3_64(caller.grant.key_prefix.as_bytes());
+    StreamId { app, scope_hash, producer: KafkaProducerId(producer_id), partition }
 }
 
 /// Batches of one producer and partition that arrived with consecutive sequences.
@@ -121,9 +130,7 @@ impl BatchRun {
         let sender = match &mut self.sender {
             Some(sender) => sender,
             None => {
-                let producer = KafkaProducerId(sequence.producer_id);
-                let scope_hash = xxh3_64(caller.grant.key_prefix.as_bytes());
-                let stream = StreamId { app: batch.app, scope_hash, producer, partition };
+                let stream = identify_stream(caller, batch.app, partition, sequence.producer_id);
                 let first = sequence.first_sequence as u64;
                 let end = first + u64::from(segments[0].record_count);
                 let first_batch = FirstBatch {
@@ -133,7 +140,7 @@ impl BatchRun {
                     follows_refusal: has_history(broker)
                         && self.results.refused_end == Some((self.epoch, first)),
                     created_at: batch.get_max_timestamp(),
-                    allocated_at: producer.get_allocation_time(),
+                    allocated_at: stream.producer.get_allocation_time(),
                 };
                 self.sender.insert(
                     PartSender::resume(broker, stream, (&first_batch, &segments), &self.results)
@@ -227,7 +234,18 @@ impl IdempotentProducers {
         };
         let pending = match result {
             Ok(pending) => pending,
-            Err(refusal) => ready(Err(self.fail_run(sequence, &mut run, refusal).await)).boxed(),
+            Err(refusal) => {
+                let refusal = self.fail_run(sequence, &mut run, refusal).await;
+                if is_content_error(refusal.code)
+                    && has_history(&caller.broker)
+                    && let Some(refused_end) = run.results.refused_end
+                    && let Ok(app) = caller.resolve_input(topic, partition)
+                {
+                    let stream = identify_stream(caller, app, partition, sequence.producer_id);
+                    store_refusal(&caller.broker, stream, refused_end).await;
+                }
+                ready(Err(refusal)).boxed()
+            }
         };
         if self.runs.len() >= MAX_RUN_COUNT {
             self.runs.pop_first();

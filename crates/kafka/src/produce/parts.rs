@@ -71,7 +71,10 @@ fn convert_resume_error(error: ResumeError) -> Refusal {
 }
 
 /// Asks a random shard, if possible one without an outage.
-pub(super) async fn allocate_id(broker: &Broker) -> Result<KafkaProducerId, Error> {
+async fn send_to_any_shard(
+    broker: &Broker,
+    build_command: impl FnOnce(GroupId) -> KafkaCommand,
+) -> Result<KafkaResponse, Error> {
     let mut shards = Vec::from_iter(broker.client.get_cluster_map().list_shards());
     let index = broker.draw_random::<u32>() as usize % shards.len();
     shards.rotate_left(index);
@@ -79,12 +82,24 @@ pub(super) async fn allocate_id(broker: &Broker) -> Result<KafkaProducerId, Erro
         |shard: &&GroupId| broker.presence.get_view().measure_outage(**shard).is_none();
     let available = shards.iter().find(is_available).copied();
     let shard = available.unwrap_or(shards[0]);
-    let response = broker.send_command(shard, KafkaCommand::AllocateProducerId { shard });
-    let response = match available {
-        Some(_) => broker.presence.complete_unless_unavailable(shard, response).await?,
-        None => response.await?,
-    };
-    match response {
+    let response = broker.send_command(shard, build_command(shard));
+    match available {
+        Some(_) => broker.presence.complete_unless_unavailable(shard, response).await,
+        None => response.await,
+    }
+}
+
+/// Lets the producer's other connections continue at the wire sequence `end`. A resumption reads
+/// every shard, so one record suffices.
+pub(super) async fn store_refusal(broker: &Broker, stream: StreamId, (epoch, end): (i16, u64)) {
+    let build_command = |_| KafkaCommand::RecordRefusal { stream, epoch, end };
+    if let Err(error) = send_to_any_shard(broker, build_command).await {
+        tracing::warn!(?stream, %error, "cannot store the refusal of a producer's batch");
+    }
+}
+
+pub(super) async fn allocate_id(broker: &Broker) -> Result<KafkaProducerId, Error> {
+    match send_to_any_shard(broker, |shard| KafkaCommand::AllocateProducerId { shard }).await? {
         KafkaResponse::ProducerId(id) => Ok(id),
         other => Err(describe_wrong_response(other)),
     }
@@ -154,6 +169,9 @@ impl PartSender {
             skipped_shards.clear();
             reports = collect_reports(broker, &resume, &[]).await?;
         }
+        let follows_refusal = batch.follows_refusal
+            || reports.iter().any(|report| report.state.has_refusal_before(batch));
+        let batch = &FirstBatch { follows_refusal, ..*batch };
         let error = match Pipeline::resume(batch, &reports) {
             Ok(pipeline) => {
                 let shards = (0..).map(GroupId).zip(&reports);

@@ -51,6 +51,8 @@ pub struct BatchHistory {
     /// The parts of the current epoch below this sequence can have been saved without evidence.
     /// `None` means all of them.
     pub(super) unrecorded_end: Option<u64>,
+    /// The epoch and the end, as a wire sequence, of the last refused batch that this shard knows of.
+    pub(super) refused_end: Option<(i16, u64)>,
     /// Oldest first.
     pub(super) batches: Vec<SavedBatch>,
 }

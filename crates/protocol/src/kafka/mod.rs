@@ -64,6 +64,8 @@ pub enum KafkaCommand {
     SealStream { stream: StreamId, epoch: i16 },
     /// Returns `Done`.
     RecordWarning(ProducerWarning),
+    /// Returns `Done`. The batch of `epoch` before the wire sequence `end` is refused for its records.
+    RecordRefusal { stream: StreamId, epoch: i16, end: u64 },
 }
 
 /// A linearizable read by a gateway.

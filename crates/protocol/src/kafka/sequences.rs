@@ -103,7 +103,11 @@ impl StreamState {
     pub fn raise_epoch(&mut self, epoch: i16) {
         if epoch > self.epoch {
             let batches = std::mem::take(&mut self.history.batches);
-            let history = BatchHistory { batches, ..Default::default() };
+            let history = BatchHistory {
+                batches,
+                refused_end: self.history.refused_end,
+                ..Default::default()
+            };
             *self = Self { epoch, history, ..Self::default() };
         }
     }
@@ -119,6 +123,15 @@ impl StreamState {
     pub fn seal_epoch(&mut self, epoch: i16) {
         self.raise_epoch(epoch);
         self.is_sealed |= epoch == self.epoch;
+    }
+
+    pub fn record_refusal(&mut self, epoch: i16, end: u64) {
+        self.history.refused_end = Some((epoch, end));
+    }
+
+    /// Returns whether the batch before `batch` has received a definitive error for its content.
+    pub fn has_refusal_before(&self, batch: &FirstBatch) -> bool {
+        self.history.refused_end == Some((batch.epoch, batch.id.first))
     }
 
     /// Records the part if the verdict is `Save`.

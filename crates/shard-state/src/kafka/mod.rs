@@ -69,6 +69,11 @@ impl KafkaState {
                 let streams = self.streams.entry(stream.app).or_default();
                 KafkaResponse::Stream(streams.seal_stream(stream, epoch, rules)?)
             }
+            KafkaCommand::RecordRefusal { stream, epoch, end } => {
+                let streams = self.streams.entry(stream.app).or_default();
+                streams.record_refusal(stream, (epoch, end), rules)?;
+                KafkaResponse::Done
+            }
             KafkaCommand::RecordWarning(warning) => {
                 self.warnings.record_warning(warning, time);
                 KafkaResponse::Done

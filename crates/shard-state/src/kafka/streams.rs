@@ -100,6 +100,16 @@ impl Streams {
         Ok(self.build_report(id))
     }
 
+    pub fn record_refusal(
+        &mut self,
+        id: StreamId,
+        (epoch, end): (i16, u64),
+        rules: &StreamRules,
+    ) -> Result<(), Error> {
+        self.open_stream(id, rules)?.state.record_refusal(epoch, end);
+        Ok(())
+    }
+
     fn build_report(&self, id: StreamId) -> StreamReport {
         let Self { expired_through, evicted_through, .. } = *self;
         let mut report = StreamReport { expired_through, evicted_through, ..Default::default() };

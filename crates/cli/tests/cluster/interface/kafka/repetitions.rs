@@ -137,9 +137,7 @@ async fn a_producer_that_keeps_its_epoch_continues_after_a_key_conflict() {
     assert_input_count(&fixture, 3).await;
 }
 
-/// Only the connection that has refused a batch knows that its sequences are unused.
 #[tokio::test(flavor = "multi_thread")]
-#[should_panic(expected = "the batch after the invalid one is refused")]
 async fn a_producer_that_keeps_its_epoch_continues_on_another_connection() {
     let fixture = Fixture::start().await;
     let peer = &mut Peer::connect(&fixture).await;
@@ -149,6 +147,9 @@ async fn a_producer_that_keeps_its_epoch_continues_on_another_connection() {
     let valid = build_batch("b").finish_batch(get_sequence(0, 1));
     let result = deliver_batch(&mut Peer::connect(&fixture).await, valid).await;
     assert_eq!(result, Ok(()), "the batch after the invalid one is refused");
+    let after_gap = build_batch("c").finish_batch(get_sequence(0, 3));
+    assert!(deliver_batch(&mut Peer::connect(&fixture).await, after_gap).await.is_err());
+    assert_input_count(&fixture, 1).await;
 }
 
 #[tokio::test(flavor = "multi_thread")]
