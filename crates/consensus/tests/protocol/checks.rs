@@ -23,6 +23,7 @@ const THREE_REPLICAS: GroupModel = GroupModel {
     voter_count: 3,
     spare_count: 0,
     has_learners: false,
+    changes_several_voters: false,
     unreliable_count: 1,
     restarting_count: 1,
     lagging_count: 0,
@@ -152,6 +153,18 @@ fn holds_on_random_paths_with_faults_of_every_node() {
         };
         sample_paths(model, 0..path_count);
         sample_paths(GroupModel { checks_liveness: true, ..model }, 0..path_count / 10);
+        if voter_count == 3 {
+            let model = GroupModel {
+                spare_count: 2,
+                has_learners: true,
+                changes_several_voters: true,
+                unreliable_count: 5,
+                restarting_count: 5,
+                ..model
+            };
+            sample_paths(model, 0..path_count);
+            sample_paths(GroupModel { checks_liveness: true, ..model }, 0..path_count / 10);
+        }
     }
 }
 

@@ -170,6 +170,21 @@ pub enum MemberRole {
 }
 
 impl Group {
+    /// Makes the nodes in the bit mask `voter_mask` the voters. A node without a voter has a learner.
+    pub fn replace_voters(&mut self, leader: usize, voter_mask: u8) {
+        let mut membership = self.get_raft(leader).get_membership().clone();
+        let is_selected = |id: &ReplicaId| voter_mask >> id.node_index & 1 == 1;
+        membership.voters.retain(is_selected);
+        for learner in membership.learners.clone().into_iter().filter(is_selected) {
+            if membership.voters.iter().all(|voter| voter.node_index != learner.node_index) {
+                membership.learners.retain(|other| *other != learner);
+                membership.voters.push(learner);
+            }
+        }
+        membership.voters.sort();
+        self.update_raft(leader, |raft| raft.propose_membership(membership));
+    }
+
     pub fn change_membership(&mut self, leader: usize, member: usize, role: MemberRole) {
         let id = self.get_raft(member).get_replica_id();
         let mut membership = self.get_raft(leader).get_membership().clone();

@@ -51,6 +51,8 @@ pub struct GroupModel {
     pub spare_count: usize,
     /// Whether the spares start as learners that can be promoted.
     pub has_learners: bool,
+    /// Whether the only changes of the voters are to any three or five nodes in one step.
+    pub changes_several_voters: bool,
     /// The first nodes are the unreliable ones.
     pub unreliable_count: usize,
     /// The first nodes can restart. At least `unreliable_count`.
@@ -80,6 +82,11 @@ pub enum Action {
         leader: usize,
         member: usize,
         role: MemberRole,
+    },
+    /// Adds or removes several voters in one change.
+    ReplaceVoters {
+        leader: usize,
+        voter_mask: u8,
     },
     Exchange {
         sender: usize,
@@ -197,8 +204,26 @@ impl GroupModel {
             let replacements = (membership.voters.iter())
                 .filter(|voter| is_promotable && !has_vote && **voter != leader_id)
                 .map(|voter| MemberRole::Replacement(voter.node_index));
-            let roles = roles.into_iter().flatten().chain(replacements);
+            let is_enabled = |role: &MemberRole| {
+                !self.changes_several_voters
+                    || *role == MemberRole::Learner
+                    || (*role == MemberRole::Voter && has_vote)
+            };
+            let roles = roles.into_iter().flatten().chain(replacements).filter(is_enabled);
             actions.extend(roles.map(|role| Action::ChangeMembership { leader, member, role }));
+        }
+        if self.changes_several_voters {
+            let current_mask: u8 = membership.voters.iter().map(|id| 1 << id.node_index).sum();
+            let eligible_mask = (group.get_raft(leader).list_followers())
+                .filter(|follower| follower.has_stored_membership)
+                .fold(current_mask, |mask, follower| mask | 1 << follower.replica.node_index);
+            let masks = (0..=eligible_mask).filter(|mask| {
+                mask & !eligible_mask == 0
+                    && mask >> leader & 1 == 1
+                    && matches!(mask.count_ones(), 3 | 5)
+                    && *mask != current_mask
+            });
+            actions.extend(masks.map(|voter_mask| Action::ReplaceVoters { leader, voter_mask }));
         }
     }
 
@@ -240,7 +265,9 @@ impl Budget {
         let count = match action {
             Action::Campaign(_) => &mut self.elections,
             Action::Propose(_) => &mut self.proposals,
-            Action::ChangeMembership { .. } => &mut self.membership_changes,
+            Action::ChangeMembership { .. } | Action::ReplaceVoters { .. } => {
+                &mut self.membership_changes
+            }
             Action::Exchange { delays_reply: true, .. } => &mut self.delays,
             Action::StallDisk(_) => &mut self.disk_stalls,
             Action::Exchange { .. } | Action::DeliverDelayedReply | Action::ResumeDisk(_) => {
@@ -350,6 +377,9 @@ impl Model for GroupModel {
             Action::ResumeDisk(node) => group.update_host(node, Host::resume_disk),
             Action::ChangeMembership { leader, member, role } => {
                 group.change_membership(leader, member, role)
+            }
+            Action::ReplaceVoters { leader, voter_mask } => {
+                group.replace_voters(leader, voter_mask)
             }
             Action::Exchange { sender, recipient, delays_reply } => {
                 state.exchange_messages(sender, recipient, delays_reply)?;
