@@ -90,9 +90,16 @@ async fn moves_the_wal_and_refuses_an_unmounted_volume() -> Result<()> {
         require_refused_start(&config, &[expected_part]).await?;
     }
 
-    cluster.update_config(nodes[0], |changed| changed.wal_dir = config.wal_dir)?;
-    cluster.start_node(nodes[0], &[])?;
-    cluster.kill_node(nodes[1])?;
+    // The data directory is absent, as below a mount point, while another node of the host starts.
+    let absent = config.data_dir.with_extension("absent");
+    fs::rename(&config.data_dir, &absent)?;
+    cluster.start_node(nodes[2], &[])?;
     ensure!(process_input(path).await? == 5);
+    fs::rename(&absent, &config.data_dir)?;
+
+    cluster.update_config(nodes[0], |changed| changed.wal_dir = config.wal_dir)?;
+    cluster.kill_node(nodes[1])?;
+    cluster.start_node(nodes[0], &[])?;
+    ensure!(process_input(path).await? == 6);
     Ok(())
 }
