@@ -35,16 +35,25 @@ Both need format version 4.
 A workload takes 40 bytes more, and 16 for each of up to 17 earlier runs. A position that is before the horizon for its
 application, and has a prefix, costs a scan of the shard's workloads on its lane. A trim can be later by one interval between marks.
 
+## A position inside a run
+
+The runs left a position refused early if one of its workloads had an output on each side of the horizon, less than 1/16 of the
+horizon apart. A consumer usually stands one past its last output, so only the exact sequences decide. Finer runs only move the
+limit, and a link from each step to the previous output would change the record format.
+
+The store has the exact sequences until it trims them. A trim of outputs now follows the horizon by 1/16 of it. If a position
+inside a run is trimmed, the run's next output has therefore expired, and the refusal is right. Otherwise the subscription reads
+from the position, sends no expired output, and ends with `before_horizon` at the first one that it selects. Its first response waits
+for that read, for up to a second. This also covers the stored outputs of version 3. A run now ends at an idle period relative to the
+history that is actually kept, which is shorter after the horizon was lengthened.
+
+That costs up to 1/16 more history on disk. The limit of a quarter is unchanged.
+
 ## What remains
 
-A position with a prefix is still refused early if one of its workloads has an output on each side of the horizon, less than 1/16
-of the horizon apart (as configured at the time). Its consumer is then behind by over 15/16 of the horizon. A position before an
-expired output of version 3 is judged by its application. `covers_no_short_idle_period` shows the first case.
-
-A second review built no fix either. A consumer usually stands one past its last output, so only the exact sequence of the workload's last
-expired output decides, and finer runs or a bitmap of marks only move the limit. That sequence could be stored once with each step, as a
-link to the workload's previous output. It changes the record format, and makes a subscription's start read a segment or the archive for each
-selected workload. Outputs of version 3 have no such link, and can be trimmed, so their case has no fix.
+A position is still refused early if the outputs after it are trimmed and no run excludes them. That needs outputs of version 3, or
+runs from before the horizon was shortened. Nothing then records whose outputs they were, and keeping them would defeat the
+shortening, which frees a full disk. `keeps_the_expired_outputs_of_a_run_after_the_horizon_is_shortened` is the expected failure.
 
 ## A regression: an accepted position hid a rewind
 
@@ -58,5 +67,6 @@ shows a fork. `refuses_a_lost_position_of_an_idle_subscription_before_the_horizo
 
 ## Tests
 
-`an_idle_prefix_resumes_after_other_keys_have_expired` in `crates/cli/tests/cluster/interface/cursors.rs`,
+`an_idle_prefix_resumes_after_other_keys_have_expired` and `a_prefix_resumes_in_a_short_idle_period_that_the_horizon_has_entered` in
+`crates/cli/tests/cluster/interface/cursors.rs`,
 `crates/shard-state/src/tests/output_expiry.rs`, and the tests of `crates/shard-state/src/output_runs.rs`.

@@ -1,6 +1,6 @@
 //! Decides how to answer a read that has passed its barrier.
 
-use std::{borrow::Cow, time::Duration};
+use std::{borrow::Cow, ops::Range, time::Duration};
 
 use tailfold_protocol::{
     AppId, Error, InputOffset, OutputOffset, OutputSequence, Timestamp, WorkloadIndex,
@@ -34,7 +34,7 @@ pub enum Answer {
     ListWorkloads(WorkloadSelection),
     WaitForOutput(WaitCondition, Duration),
     LiveQuery(WorkloadIndex, bytes::Bytes),
-    Subscribe { app: AppId, key_prefix: String, from: OutputSequence, credit_bytes: u32 },
+    Subscribe { app: AppId, key_prefix: String, from: Range<OutputSequence>, credit_bytes: u32 },
 }
 
 /// Returns `deployment` of `app` without the names and keys outside the scope of `grant`.
@@ -124,8 +124,12 @@ pub fn select_answer(
         ShardRequest::Subscribe { app, key_prefix, start, credit_bytes } => {
             let outputs = state.get_readable_outputs(store, describer.get_horizon_start());
             let shard = (describer.context.group, outputs);
-            let from =
-                state.resolve_subscription_start(shard, (*app, key_prefix), start.clone())?;
+            let from = state.resolve_subscription_start(
+                store,
+                shard,
+                (*app, key_prefix),
+                start.clone(),
+            )?;
             let (app, key_prefix, credit_bytes) = (*app, key_prefix.clone(), *credit_bytes);
             return Ok(Answer::Subscribe { app, key_prefix, from, credit_bytes });
         }

@@ -244,7 +244,13 @@ impl ShardState {
         }
         if self.active_version >= FormatVersion::V2 {
             store.set_changed_auxiliary_count(self.workloads.effect_rows.count_changes());
-            self.output_times.record_tail(self.time, self.next_output_sequence, self.horizon_start);
+            let trim_time = self.compute_trim_time();
+            self.output_times.record_tail(
+                self.time,
+                self.next_output_sequence,
+                self.horizon_start,
+                trim_time,
+            );
         }
         let counters = &self.counters;
         assert!(
@@ -277,7 +283,7 @@ impl ShardState {
         let expiry = self.horizon_start.min(self.key_expiry).min(offset_expiry);
         self.time_jumps.remove_jumps_through(expiry);
         store.set_times(self.time, self.horizon_start, self.key_expiry);
-        store.set_trim_limit(self.find_trim_limit(self.horizon_start));
+        store.set_trim_limit(self.find_trim_limit());
     }
 
     /// Returns the value of `key_expiry` in an entry at `time`.
@@ -500,7 +506,7 @@ impl ShardState {
             workload.output_runs.record_outputs(
                 start..start + output_count,
                 self.time,
-                self.retention.audit_horizon,
+                self.retention.audit_horizon.min(self.time.duration_since(self.horizon_start)),
                 || self.output_times.find_first_unexpired(self.horizon_start),
             );
         }

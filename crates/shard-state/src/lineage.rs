@@ -163,6 +163,25 @@ impl Lineage {
             .map_or(end, |last| self.get_public_sequence(OutputSequence(last)) + 1)
     }
 
+    /// Returns the first dense sequence whose public one is at least `public`.
+    pub(crate) fn get_dense_sequence(&self, public: OutputSequence) -> OutputSequence {
+        let (sequence, epoch_end) = self.locate_public_sequence(public);
+        epoch_end.map_or(sequence, |end| end.min(sequence))
+    }
+
+    /// Returns `public` without the start time of its epoch, and the dense end of that epoch.
+    fn locate_public_sequence(
+        &self,
+        public: OutputSequence,
+    ) -> (OutputSequence, Option<OutputSequence>) {
+        let epoch_count = (self.epochs).partition_point(|epoch| {
+            epoch.first_sequence + epoch.started_at.get_unsigned_micros() <= public
+        });
+        let epoch = self.epochs[..epoch_count].last().copied().unwrap_or_default();
+        let sequence = OutputSequence(public.0 - epoch.started_at.get_unsigned_micros());
+        (sequence, self.epochs.get(epoch_count).map(|next| next.first_sequence))
+    }
+
     /// Returns the position of a subscriber that has passed the dense sequences below `sequence`.
     pub fn get_position(&self, sequence: OutputSequence) -> OutputPosition {
         let previous = self.branches[..self.count_branches_before(sequence)].last();
@@ -210,17 +229,12 @@ impl Lineage {
             SubscriptionStart::At(sequence) => sequence.into(),
             SubscriptionStart::Resume(position) => position,
         };
-        let epoch_count = (self.epochs).partition_point(|epoch| {
-            epoch.first_sequence + epoch.started_at.get_unsigned_micros() <= requested
-        });
-        let epoch = self.epochs[..epoch_count].last().copied().unwrap_or_default();
-        let sequence = OutputSequence(requested.0 - epoch.started_at.get_unsigned_micros());
+        let (sequence, epoch_end) = self.locate_public_sequence(requested);
         let is_expired = sequence < first;
         let is_branch_discarded = |id: &BranchId| {
             let oldest = self.branches.first().filter(|_| is_expired);
             oldest.is_some_and(|oldest| *id < oldest.id && sequence <= oldest.first_sequence)
         };
-        let epoch_end = self.epochs.get(epoch_count).map(|next| next.first_sequence);
         let forks = [
             history
                 .filter(|id| !is_branch_discarded(id))

@@ -2,14 +2,24 @@
 //! stays valid while only the outputs of other workloads expire.
 //!
 //! A *run* covers the outputs between two idle periods of at least 1/16 of the audit horizon. That
-//! bounds the number of runs, and a busy workload has one.
+//! bounds the number of runs, and a busy workload has one. Only the stored outputs show whether a
+//! position inside a run precedes an expired one, so a trim follows the horizon by that period.
 
-use std::{ops::Range, time::Duration};
+use std::{
+    ops::{Range, RangeInclusive},
+    time::Duration,
+};
 
 use serde::{Deserialize, Serialize};
 use tailfold_protocol::{OutputSequence, Timestamp};
 
 const HORIZON_DIVISOR: u32 = 16;
+
+/// Returns the time before which outputs can be trimmed. The successor of such an output in its run
+/// has expired.
+pub(crate) fn compute_trim_time(now: Timestamp, horizon_start: Timestamp) -> Timestamp {
+    horizon_start.saturating_sub(now.duration_since(horizon_start) / HORIZON_DIVISOR)
+}
 
 /// Holds dense sequences.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -45,11 +55,14 @@ impl OutputRuns {
         }
     }
 
-    /// Returns a sequence from which the workload has no output below `first`. It is the least one,
+    /// Returns bounds on the sequence after the workload's last output below `first`. They are equal
     /// unless `first` is inside a run.
-    pub(crate) fn find_end_before(&self, first: OutputSequence) -> OutputSequence {
-        let run = self.earlier.iter().chain([&self.latest]).rfind(|run| run.start < first);
-        run.map(|run| run.end.min(first)).unwrap_or_default()
+    pub(crate) fn find_end_before(&self, first: OutputSequence) -> RangeInclusive<OutputSequence> {
+        match self.earlier.iter().chain([&self.latest]).rfind(|run| run.start < first) {
+            Some(run) if run.end > first => run.start + 1..=first,
+            Some(run) => run.end..=run.end,
+            None => OutputSequence(0)..=OutputSequence(0),
+        }
     }
 }
 
@@ -61,9 +74,9 @@ mod tests {
 
     const HORIZON_S: u64 = 1600;
 
-    /// Asserts that each result is at most `tolerance` above the end of the last expired output. A
-    /// sequence is the second of its commit.
-    fn check_random_outputs(tolerance: u64) {
+    /// A sequence is the second of its commit.
+    #[test]
+    fn covers_every_expired_output_and_no_long_idle_period() {
         let (mut random, mut runs) = (SmallRng::seed_from_u64(1), OutputRuns::default());
         let (mut sequences, mut next_second) = (Vec::new(), 0);
         for second in 0..200_000u64 {
@@ -77,25 +90,11 @@ mod tests {
                 next_second += 1 << random.random_range(0..12);
             }
             let expired = &sequences[..sequences.partition_point(|sequence| *sequence < first.0)];
-            let (expected, actual) =
-                (expired.last().map_or(0, |last| last + 1), runs.find_end_before(first).0);
-            assert!(actual >= expected && runs.earlier.len() <= HORIZON_DIVISOR as usize + 1);
-            assert!(
-                actual <= expected + tolerance,
-                "a position is refused early at second={second}"
-            );
+            let expected = OutputSequence(expired.last().map_or(0, |last| last + 1));
+            let bounds = runs.find_end_before(first);
+            assert!(runs.earlier.len() <= HORIZON_DIVISOR as usize + 1);
+            assert!(bounds.contains(&expected), "second={second}");
+            assert!(*bounds.end() <= expected + HORIZON_S / u64::from(HORIZON_DIVISOR));
         }
-    }
-
-    #[test]
-    fn covers_every_expired_output_and_no_long_idle_period() {
-        check_random_outputs(HORIZON_S / u64::from(HORIZON_DIVISOR));
-    }
-
-    /// A known issue.
-    #[test]
-    #[should_panic(expected = "a position is refused early")]
-    fn covers_no_short_idle_period() {
-        check_random_outputs(0);
     }
 }

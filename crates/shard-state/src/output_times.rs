@@ -21,15 +21,22 @@ pub struct OutputTimes {
 }
 
 impl OutputTimes {
-    /// Records the output tail after the entry at `time`.
-    pub fn record_tail(&mut self, time: Timestamp, tail: OutputSequence, horizon_start: Timestamp) {
+    /// Records the output tail after the entry at `time`. Keeps the marks from `trim_time` on, which
+    /// is at most `horizon_start`.
+    pub fn record_tail(
+        &mut self,
+        time: Timestamp,
+        tail: OutputSequence,
+        horizon_start: Timestamp,
+        trim_time: Timestamp,
+    ) {
         if self.marks.back().map(|(_, sequence)| *sequence).unwrap_or_default() == tail {
             return;
         }
         self.marks.pop_back_if(|(last, _)| last.0 / RESOLUTION_US == time.0 / RESOLUTION_US);
         self.marks.push_back((time, tail));
         if self.marks.len() >= MAX_MARK_COUNT {
-            self.thin_marks(time, horizon_start);
+            self.thin_marks(time, horizon_start, trim_time);
         }
     }
 
@@ -55,14 +62,14 @@ impl OutputTimes {
         self.marks.get(index).is_some_and(|(_, sequence)| sequences.contains(sequence))
     }
 
-    fn thin_marks(&mut self, now: Timestamp, horizon_start: Timestamp) {
+    fn thin_marks(&mut self, now: Timestamp, horizon_start: Timestamp, trim_time: Timestamp) {
         let horizon = now.duration_since(horizon_start);
         let get_max_gap = |time| -> Duration {
             (now.duration_since(time) / AGE_DIVISOR).min(horizon / HORIZON_DIVISOR)
         };
         for (time, tail) in std::mem::take(&mut self.marks) {
             let gap_start = self.marks.iter().nth_back(1).map(|(time, _)| *time);
-            if time < horizon_start
+            if time < trim_time
                 || gap_start.is_some_and(|start| time.duration_since(start) <= get_max_gap(time))
             {
                 self.marks.pop_back();
@@ -75,6 +82,7 @@ impl OutputTimes {
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::output_runs::compute_trim_time;
 
     #[test]
     fn expires_no_output_early_and_none_much_late() {
@@ -83,10 +91,16 @@ mod tests {
         let (mut times, horizon_s, end_s) = (OutputTimes::default(), 500_000, 1_000_000u64);
         for second in 0..end_s {
             let horizon_start = get_time(second).saturating_sub(Duration::from_secs(horizon_s));
-            times.record_tail(get_time(second), OutputSequence(second + 1), horizon_start);
+            let trim_time = compute_trim_time(get_time(second), horizon_start);
+            times.record_tail(
+                get_time(second),
+                OutputSequence(second + 1),
+                horizon_start,
+                trim_time,
+            );
             assert!(times.marks.len() < MAX_MARK_COUNT);
         }
-        for age_s in 1..horizon_s {
+        for age_s in 1..horizon_s + horizon_s / 17 {
             let expected = end_s - age_s;
             let actual = times.find_first_unexpired(get_time(expected)).0;
             let tolerance = (age_s / 16).min(horizon_s / 512);
@@ -103,7 +117,12 @@ mod tests {
         let get_time = |second: u64| Timestamp(second as i64 * 1_000_000);
         let mut times = OutputTimes::default();
         for second in 0..100_000 {
-            times.record_tail(get_time(second), OutputSequence(second + 1), get_time(0));
+            times.record_tail(
+                get_time(second),
+                OutputSequence(second + 1),
+                get_time(0),
+                get_time(0),
+            );
         }
         let is_exact = |second| times.find_first_unexpired(get_time(second)).0 == second;
         assert!((0..1000).all(is_exact), "outputs stay readable past the horizon");

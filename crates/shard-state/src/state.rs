@@ -1,6 +1,6 @@
 //! A shard's replicated state, apart from the records in its store.
 
-use std::{collections::BTreeMap, iter::once};
+use std::{collections::BTreeMap, ops::Range};
 
 use serde::{Deserialize, Serialize};
 use tailfold_protocol::{
@@ -16,6 +16,7 @@ use crate::{
     effects::Channels,
     kafka::KafkaState,
     lineage::{Lineage, OutputRange, restrict_position},
+    output_runs::compute_trim_time,
     output_times::OutputTimes,
     producers::Producers,
     time_jumps::TimeJumps,
@@ -101,47 +102,69 @@ impl ShardState {
     ) -> OutputRange {
         let mut first = store.find_first_unexpired_sequence(horizon_start);
         if self.active_version >= FormatVersion::V4 {
-            first = first.min(self.find_trim_limit(horizon_start));
+            first = first.min(self.find_expired_mark(horizon_start));
             first = first.max(store.get_first_output_sequence());
         }
         let first = first.max(self.output_times.find_first_unexpired(horizon_start));
         OutputRange { first, tail: self.next_output_sequence }
     }
 
-    /// Returns the sequence up to which expired segments can be trimmed. Only at a mark of
-    /// `output_times` do the watermarks know each application's last expired output. The outputs of
-    /// format version 1 have no marks.
-    pub(crate) fn find_trim_limit(&self, horizon_start: Timestamp) -> OutputSequence {
+    /// Returns the sequence up to which expired segments can be trimmed.
+    pub(crate) fn find_trim_limit(&self) -> OutputSequence {
+        self.find_expired_mark(self.compute_trim_time())
+    }
+
+    pub(crate) fn compute_trim_time(&self) -> Timestamp {
+        match self.active_version >= FormatVersion::V4 {
+            true => compute_trim_time(self.time, self.horizon_start),
+            false => self.horizon_start,
+        }
+    }
+
+    /// Only at a mark of `output_times` do the watermarks know each application's last expired output.
+    /// The outputs of format version 1 have no marks.
+    fn find_expired_mark(&self, horizon_start: Timestamp) -> OutputSequence {
         let first_marked = self.kafka.watermarks.get_first_recorded();
         (first_marked.unwrap_or(self.next_output_sequence))
             .max(self.output_times.find_first_unexpired(horizon_start))
     }
 
-    /// Returns the dense sequence from which a subscription reads. A position before the horizon is
-    /// accepted if no output of the selected workloads at or after it has expired.
+    /// Returns dense sequences. A subscription reads from their start, and must be refused if it selects
+    /// an output among them. A position before the horizon is accepted if no output of the selected
+    /// workloads at or after it has expired.
     pub fn resolve_subscription_start(
         &self,
+        store: &GroupStore,
         (shard, outputs): (GroupId, OutputRange),
         (app, key_prefix): (AppId, &str),
         start: SubscriptionStart,
-    ) -> Result<OutputSequence, Error> {
-        let watermarks = &self.kafka.watermarks;
-        let has_expired_output = |from: OutputSequence| {
-            let workloads =
-                self.workloads.iter_from(WorkloadIndex(0)).map(|(_, workload)| workload);
-            let expired_ends = workloads
-                .filter(|workload| workload.app == app && has_prefix(&workload.key, key_prefix))
-                .map(|workload| workload.output_runs.find_end_before(outputs.first));
-            (once(watermarks.get_first_in_runs().unwrap_or(outputs.tail)).chain(expired_ends))
-                .any(|end| self.history.get_public_end(end) > from)
+    ) -> Result<Range<OutputSequence>, Error> {
+        let (watermarks, mut unverified_from) = (&self.kafka.watermarks, None);
+        let is_refused = |from| {
+            if key_prefix.is_empty() {
+                return true;
+            }
+            let from = self.history.get_dense_sequence(from);
+            let mut is_unknown = watermarks.get_first_in_runs().unwrap_or(outputs.tail) > from;
+            for (_, workload) in self.workloads.iter_from(WorkloadIndex(0)) {
+                if workload.app == app && has_prefix(&workload.key, key_prefix) {
+                    let expired_end = workload.output_runs.find_end_before(outputs.first);
+                    if *expired_end.start() > from {
+                        return true;
+                    }
+                    is_unknown |= *expired_end.end() > from;
+                }
+            }
+            unverified_from = is_unknown.then_some(from);
+            is_unknown && from < store.get_first_output_sequence()
         };
-        let is_refused = |from| key_prefix.is_empty() || has_expired_output(from);
         match watermarks.resolve_start((shard, &self.history, outputs), app, start, is_refused) {
             Err(Error::PositionLost { shard, requested, resume }) => {
+                let resume = unverified_from.map_or(resume, |from| self.history.get_position(from));
                 let resume = restrict_position(resume, self.active_version);
                 Err(Error::PositionLost { shard, requested, resume })
             }
-            result => result,
+            result => result.map(|end| unverified_from.unwrap_or(end)..end),
         }
     }
 

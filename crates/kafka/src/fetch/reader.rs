@@ -104,7 +104,7 @@ impl SharedState {
             .ok_or_else(refuse_offset)?;
         let options = SubscribeOptions { key_prefix, ..Default::default() };
         let subscription = subscribe_partition(&self.broker, self.partition, start, options);
-        let subscription = match subscription.await {
+        let mut subscription = match subscription.await {
             Err(Error::Trimmed { .. }) if target.is_none() => return Err(refuse_offset()),
             result => result.map_err(convert_error)?,
         };
@@ -115,8 +115,15 @@ impl SharedState {
             biased;
             result = self.follow_watermark() => result,
             error = self.wait_for_stall() => Err(error),
-            result = self.fill_buffer(subscription) => result,
+            result = self.fill_buffer(&mut subscription) => result,
         };
+        // The shard can find an expired output of the prefix after its first response.
+        let position = subscription.get_cursor().get_position(self.partition.1);
+        if matches!(error, Error::Trimmed { .. })
+            && position.is_some_and(|position| position.sequence < first)
+        {
+            return Err(refuse_offset());
+        }
         Err(convert_error(error))
     }
 
@@ -132,7 +139,7 @@ impl SharedState {
         Ok(location)
     }
 
-    async fn fill_buffer(&self, mut subscription: Subscription) -> Result<Infallible, Error> {
+    async fn fill_buffer(&self, subscription: &mut Subscription) -> Result<Infallible, Error> {
         loop {
             while self.buffer.lock().is_full() {
                 self.offset_advanced.notified().await;

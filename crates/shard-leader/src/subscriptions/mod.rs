@@ -7,13 +7,14 @@
 //! # Invariants
 //!
 //! - Every matching output below `next_sequence` has been sent exactly once.
+//! - No output below `first_unexpired` is sent. A matching one ends the subscription.
 //! - A subscription with credit is in exactly one of `deliveries`, `reads`, `reader`, `blocked` and
 //!   its feed's `waiting`.
 
 mod feeds;
 mod subscription;
 
-use std::{collections::BTreeMap, mem, sync::Arc, time::Duration};
+use std::{collections::BTreeMap, mem, ops::Range, sync::Arc, time::Duration};
 
 use tailfold_flow_control::{FairQueue, Isolation, Tenant, WorkClass, WorkSize};
 use tailfold_protocol::{
@@ -84,13 +85,14 @@ impl Subscriptions {
         }
     }
 
+    /// See [`ShardState::resolve_subscription_start`] for `from`.
     pub fn add_subscription(
         &mut self,
         context: &mut Context<'_>,
         state: &ShardState,
         &PendingRead { requester, session, .. }: &PendingRead,
         (app, key_prefix): (AppId, String),
-        from: OutputSequence,
+        from: Range<OutputSequence>,
         credit_bytes: u32,
     ) -> Result<(), Error> {
         // A client can reuse a request id. The later subscription then replaces the earlier one.
@@ -105,13 +107,17 @@ impl Subscriptions {
             session,
             app,
             feed: self.feeds.add_subscriber(app, key_prefix, state.next_output_sequence),
-            next_sequence: from,
+            next_sequence: from.start,
+            first_unexpired: from.end,
             credit_bytes: credit_bytes.into(),
-            last_sent: Default::default(),
+            last_sent: (from.start, context.now.monotonic),
             read_limit: (credit_bytes / 64).max(1),
             read_guard: Arc::default(),
         };
-        subscription.send_outputs(context, state, requester, KeyedOutputBatch::default());
+        // The first response accepts the position, so it waits for the read, which needs credit.
+        if from.is_empty() || credit_bytes == 0 {
+            subscription.send_outputs(context, state, requester, KeyedOutputBatch::default());
+        }
         self.by_requester.insert(requester, subscription);
         self.schedule_subscription(context, state, requester);
         // The token can have been revoked while the request waited for its barrier.
@@ -190,7 +196,8 @@ impl Subscriptions {
     ) {
         let subscription = &self.by_requester[&requester];
         let (from, feed) = (subscription.next_sequence, self.feeds.get_feed(subscription.feed));
-        let max_queued_bytes = match from >= feed.first_sequence {
+        let is_in_feed = from >= feed.first_sequence.max(subscription.first_unexpired);
+        let max_queued_bytes = match is_in_feed {
             true if !self.isolation.is_memory_exhausted() => MAX_QUEUED_DELIVERY_BYTES,
             _ => MAX_QUEUED_READ_BYTES,
         };
@@ -199,7 +206,7 @@ impl Subscriptions {
             self.blocked.push(requester);
         } else if subscription.last_sent.0 == state.next_output_sequence {
             feed.waiting.insert(requester);
-        } else if from >= feed.first_sequence {
+        } else if is_in_feed {
             let size_bytes = feed.count_bytes_from(from).min(subscription.get_batch_limit());
             let size = WorkSize::from_read(size_bytes + RESPONSE_OVERHEAD_BYTES);
             self.deliveries.push(subscription.get_tenant(WorkClass::LiveOutputs), requester, size);

@@ -22,6 +22,8 @@ pub(super) struct Subscription {
     pub app: AppId,
     pub feed: FeedId,
     pub next_sequence: OutputSequence,
+    /// The outputs below this sequence had expired when the subscription started.
+    pub first_unexpired: OutputSequence,
     /// Negative after a batch that exceeded the remaining credit.
     pub credit_bytes: i64,
     /// The `next_sequence` and the time of the last response.
@@ -67,12 +69,18 @@ impl Subscription {
         stored: &SequencedOutputBatch,
     ) -> Result<(), Error> {
         let mut outputs = KeyedOutputBatch::default();
+        let is_unverified = self.next_sequence < self.first_unexpired;
         self.read_limit = self.read_limit.saturating_mul(2);
         for (read_count, output) in (1..).zip(stored.iter()) {
             let output = output?;
             let workload = &state.workloads[output.workload];
             self.next_sequence = output.sequence + 1;
             if workload.app == self.app && has_prefix(&workload.key, key_prefix) {
+                if output.sequence < self.first_unexpired {
+                    let [requested, first] = [output.sequence, self.first_unexpired]
+                        .map(|sequence| state.history.get_public_sequence(sequence).0);
+                    return Err(Error::Trimmed { requested, first });
+                }
                 let time_ms = output.commit_time_ms.unwrap_or_else(|| {
                     let bound = state.output_times.find_commit_bound(output.sequence);
                     bound.unwrap_or(state.time).get_unsigned_millis()
@@ -84,7 +92,10 @@ impl Subscription {
                 }
             }
         }
-        if !outputs.is_empty() || context.now.monotonic >= self.last_sent.1 + CURSOR_INTERVAL {
+        if !outputs.is_empty()
+            || (is_unverified && self.next_sequence >= self.first_unexpired)
+            || context.now.monotonic >= self.last_sent.1 + CURSOR_INTERVAL
+        {
             self.send_outputs(context, state, requester, outputs);
         }
         Ok(())

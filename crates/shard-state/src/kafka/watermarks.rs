@@ -169,7 +169,7 @@ mod tests {
                 apps.push(app);
             }
             let tail = OutputSequence(apps.len() as u64);
-            times.record_tail(time, tail, horizon_start);
+            times.record_tail(time, tail, horizon_start, horizon_start);
             let first = times.find_first_unexpired(horizon_start);
             let shard = (GroupId(0), &lineage, OutputRange { first, tail });
             let app = AppId(random.random_range(0..6));

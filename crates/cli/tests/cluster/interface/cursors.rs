@@ -1,6 +1,6 @@
 //! Ways to resume or end a subscription that must skip no output.
 
-use std::{collections::BTreeSet, io::ErrorKind, process::Stdio};
+use std::{collections::BTreeSet, io::ErrorKind, process::Stdio, time::Duration};
 
 use kafka_protocol::{ResponseError, records::RecordBatchDecoder};
 use serde_json::{Value, json};
@@ -73,43 +73,40 @@ async fn a_resume_cursor_follows_only_printed_outputs() {
     assert_eq!(offsets, [0, 1, 2].into());
 }
 
-#[tokio::test(flavor = "multi_thread")]
-async fn an_idle_prefix_resumes_after_other_keys_have_expired() {
-    let fixture = start_single_shard().await;
-    let set_horizon = async |seconds: u64| {
-        let body = json!({"audit_horizon": format!("{seconds}s"), "confirm_deletion": true});
-        fixture.send("PUT /v1/retention", body.to_string()).await.parse_json();
-        let client = Client::connect(fixture.cluster.get_client_config()).await.unwrap();
-        let shard = client.get_cluster_map().list_shards().next().unwrap();
-        let is_applied = async || {
-            let status = client.fetch_shard_status(shard).await;
-            status.is_ok_and(|status| status.retention.audit_horizon.as_secs() == seconds)
-        };
-        wait_until("the shard has the horizon", is_applied).await.unwrap();
+async fn set_horizon(fixture: &Fixture, seconds: u64) {
+    let body = json!({"audit_horizon": format!("{seconds}s"), "confirm_deletion": true});
+    fixture.send("PUT /v1/retention", body.to_string()).await.parse_json();
+    let client = Client::connect(fixture.cluster.get_client_config()).await.unwrap();
+    let shard = client.get_cluster_map().list_shards().next().unwrap();
+    let is_applied = async || {
+        let status = client.fetch_shard_status(shard).await;
+        status.is_ok_and(|status| status.retention.audit_horizon.as_secs() == seconds)
     };
-    let path = format!("{OUTPUTS}&key_prefix=eu-");
-    let fetch_cursor = async || {
-        let cursor = fixture.get(&path).await.parse_lines().pop().unwrap()["cursor"].take();
-        cursor.as_str().unwrap().to_owned()
-    };
-    let expired_cursor = fetch_cursor().await;
-    call_workload(&fixture, "eu-1", "first").await;
-    let cursor = fetch_cursor().await;
-    call_workload(&fixture, "m1", "other").await;
-    set_horizon(1).await;
-    let is_expired = async || fixture.get(&format!("{WORKLOAD}/outputs")).await.status == 410;
-    wait_until("the outputs expire", is_expired).await.unwrap();
-    set_horizon(86_400).await;
-    call_workload(&fixture, "eu-2", "second").await;
+    wait_until("the shard has the horizon", is_applied).await.unwrap();
+}
 
+async fn fetch_prefix_cursor(fixture: &Fixture) -> String {
+    let mut lines = fixture.get(&format!("{OUTPUTS}&key_prefix=eu-")).await.parse_lines();
+    lines.pop().unwrap()["cursor"].as_str().unwrap().to_owned()
+}
+
+/// Asserts that `cursor` and the Kafka offset `offset` resume at the output `second`, and that
+/// `expired_cursor` and the previous offset are refused.
+async fn assert_prefix_positions(
+    fixture: &Fixture,
+    [expired_cursor, cursor]: [String; 2],
+    offset: i64,
+) {
+    let path = format!("{OUTPUTS}&key_prefix=eu-");
     let lines = fixture.get(&format!("{path}&cursor={cursor}")).await.parse_lines();
     assert!(lines.iter().filter_map(|line| line["text"].as_str()).eq(["second"]), "{lines:?}");
     let reply = fixture.get(&format!("{path}&cursor={expired_cursor}")).await;
     reply.assert_error(410, "before_horizon", "horizon");
 
     let peer =
-        &mut Peer::connect_as(&fixture, "eu --role consumer --app echo --key-prefix eu-").await;
-    for (offset, expected) in [(1, Ok("second".into())), (0, Err(ResponseError::OffsetOutOfRange))]
+        &mut Peer::connect_as(fixture, "eu --role consumer --app echo --key-prefix eu-").await;
+    for (offset, expected) in
+        [(offset, Ok("second".into())), (offset - 1, Err(ResponseError::OffsetOutOfRange))]
     {
         let mut result = Ok(Vec::new());
         let has_result = async || {
@@ -119,6 +116,44 @@ async fn an_idle_prefix_resumes_after_other_keys_have_expired() {
         wait_until("a fetch returns a record or an error", has_result).await.unwrap();
         assert_eq!(result.map(|mut records| records.remove(0).value.unwrap()), expected);
     }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn an_idle_prefix_resumes_after_other_keys_have_expired() {
+    let fixture = start_single_shard().await;
+    let expired_cursor = fetch_prefix_cursor(&fixture).await;
+    call_workload(&fixture, "eu-1", "first").await;
+    let cursor = fetch_prefix_cursor(&fixture).await;
+    call_workload(&fixture, "m1", "other").await;
+    set_horizon(&fixture, 1).await;
+    let is_expired = async || fixture.get(&format!("{WORKLOAD}/outputs")).await.status == 410;
+    wait_until("the outputs expire", is_expired).await.unwrap();
+    set_horizon(&fixture, 86_400).await;
+    call_workload(&fixture, "eu-2", "second").await;
+    assert_prefix_positions(&fixture, [expired_cursor, cursor], 1).await;
+}
+
+/// The outputs of `eu-1` are one run, so only the stored outputs show which position is valid.
+#[tokio::test(flavor = "multi_thread")]
+async fn a_prefix_resumes_in_a_short_idle_period_that_the_horizon_has_entered() {
+    // The horizon must stop inside the idle period, so a slow machine needs a longer one.
+    for idle_seconds in [3, 12, 48] {
+        let fixture = start_single_shard().await;
+        call_workload(&fixture, "eu-1", "start").await;
+        let expired_cursor = fetch_prefix_cursor(&fixture).await;
+        call_workload(&fixture, "eu-1", "first").await;
+        let cursor = fetch_prefix_cursor(&fixture).await;
+        call_workload(&fixture, "m1", "other").await;
+        tokio::time::sleep(Duration::from_secs(idle_seconds)).await;
+        call_workload(&fixture, "eu-1", "second").await;
+        set_horizon(&fixture, idle_seconds).await;
+        set_horizon(&fixture, 86_400).await;
+        if fixture.get("/v1/apps/echo/workloads/eu-1/outputs?from=2").await.status == 200 {
+            assert_eq!(fixture.get(&format!("{WORKLOAD}/outputs")).await.status, 410);
+            return assert_prefix_positions(&fixture, [expired_cursor, cursor], 2).await;
+        }
+    }
+    panic!("the horizon passed every idle period");
 }
 
 #[tokio::test(flavor = "multi_thread")]
