@@ -120,7 +120,8 @@ async fn locate_time(
     let (mut high, mut found) = (location.high_watermark, None);
     while low < high {
         let middle = OutputSequence(low.0.midpoint(high.0));
-        let output = read_first_output(&caller.broker, partition, "", middle..high).await?;
+        let output =
+            read_first_retained_output(&caller.broker, partition, "", middle..high).await?;
         match output.map(convert_time) {
             Some((sequence, commit_time_ms)) if commit_time_ms < time_ms => low = sequence + 1,
             output => (high, found) = (middle, output.or(found)),
@@ -130,8 +131,27 @@ async fn locate_time(
     let key_prefix = &caller.grant.key_prefix;
     let Some((first, _)) = found.filter(|_| !key_prefix.is_empty()) else { return Ok(found) };
     let sequences = first..location.high_watermark;
-    let output = read_first_output(&caller.broker, partition, key_prefix, sequences).await?;
+    let output =
+        read_first_retained_output(&caller.broker, partition, key_prefix, sequences).await?;
     Ok(output.map(convert_time))
+}
+
+/// Like [`read_first_output`], but skips the outputs that have expired since the search began.
+async fn read_first_retained_output(
+    broker: &Broker,
+    partition: Partition,
+    key_prefix: &str,
+    mut sequences: Range<OutputSequence>,
+) -> Result<Option<(OutputSequence, Option<u64>)>, Error> {
+    while !sequences.is_empty() {
+        match read_first_output(broker, partition, key_prefix, sequences.clone()).await {
+            Err(Error::Trimmed { first, .. }) if first > sequences.start.0 => {
+                sequences.start = OutputSequence(first);
+            }
+            result => return result,
+        }
+    }
+    Ok(None)
 }
 
 /// Returns the sequence and the commit time of the first output in `sequences` with `key_prefix`.

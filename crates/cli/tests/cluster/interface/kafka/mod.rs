@@ -7,6 +7,7 @@ mod partial_batches;
 mod producers;
 mod repetitions;
 mod restore;
+mod seeks;
 mod stale_commits;
 pub(super) mod support;
 mod unavailable_shards;
