@@ -33,9 +33,10 @@ pub struct ChangeContext {
 }
 
 impl ChangeContext {
-    /// Makes the release fail if another deployment of `app_name` has followed its start.
-    pub fn require_same_deployment(&mut self, app_name: &str) {
-        self.require_deployment(get_latest_id(&self.map, app_name));
+    /// Makes the release fail if another deployment of `app_name` has followed its start, or the
+    /// deployment `read_id` that it has read from a shard, which can lag behind the metadata group.
+    pub fn require_read_deployment(&mut self, app_name: &str, read_id: DeploymentId) {
+        self.require_deployment(get_latest_id(&self.map, app_name).min(read_id));
     }
 
     /// Makes the release fail if another deployment has followed `id`.

@@ -162,13 +162,14 @@ pub async fn retry_deployment(
     let state_change = allow_state_change || release.allows_state_change;
     let allowances = Allowances { state_change, new_traps: allow_new_traps };
     let mut context = client.begin_release(actor).await?;
-    let limits = overrides.resolve_limits(client, app).await?;
+    let inherited = find_latest_deployment(client, app).await?;
+    let limits = overrides.derive_limits(client, inherited.as_ref());
     let module = auditor.prepare_module(source, limits).await?;
-    let (mut dry_run, mut depends_on_latest) = (None, false);
-    if let Some(latest) = find_latest_deployment(client, app).await? {
-        // Both the dry run and its omission for a relaxation compare the module with `latest`.
-        depends_on_latest = !(allowances.state_change && allowances.new_traps)
-            || overrides.resolve_limits(client, app).await? != limits;
+    let (latest, mut dry_run) = (find_latest_deployment(client, app).await?, None);
+    // The dry run depends on `latest`, and so does its omission for a relaxation or a first deployment.
+    let depends_on_latest = !(allowances.state_change && allowances.new_traps)
+        || overrides.derive_limits(client, latest.as_ref()) != limits;
+    if let Some(latest) = latest {
         let candidate = Deployment {
             canary: release.canary.clone(),
             send_to: release.send_to.clone().unwrap_or_else(|| latest.send_to.clone()),
@@ -181,7 +182,9 @@ pub async fn retry_deployment(
     }
     match expected_id {
         Some(id) => context.require_deployment(id),
-        None if depends_on_latest => context.require_same_deployment(app),
+        None if depends_on_latest => {
+            context.require_read_deployment(app, inherited.map(|read| read.id).unwrap_or_default())
+        }
         None => {}
     }
     release.allows_state_change = state_change;

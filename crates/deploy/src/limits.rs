@@ -20,10 +20,13 @@ pub struct LimitOverrides {
 impl LimitOverrides {
     /// Applies the overrides to the limits of the latest deployment of `app`, or to the defaults.
     pub async fn resolve_limits(self, client: &Client, app: &str) -> Result<GuestLimits, Error> {
-        let latest = find_latest_deployment(client, app).await?;
+        Ok(self.derive_limits(client, find_latest_deployment(client, app).await?.as_ref()))
+    }
+
+    pub(crate) fn derive_limits(self, client: &Client, latest: Option<&Deployment>) -> GuestLimits {
         let limits =
             self.apply_to(latest.map(|latest| inherit_limits(latest.limits)).unwrap_or_default());
-        Ok(GuestLimits { sandbox_version: client.get_cluster_map().active_version, ..limits })
+        GuestLimits { sandbox_version: client.get_cluster_map().active_version, ..limits }
     }
 
     pub fn apply_to(self, current: GuestLimits) -> GuestLimits {

@@ -1,6 +1,12 @@
 //! Administrative requests that are repeated, or arrive after a later one.
 
-use std::{path::Path, pin::pin, time::Duration};
+use std::{
+    future::poll_fn,
+    path::Path,
+    pin::pin,
+    task::{Context, Poll},
+    time::Duration,
+};
 
 use futures_util::{FutureExt, future::LocalBoxFuture};
 use serde_json::json;
@@ -213,16 +219,53 @@ async fn a_slow_deployment_undoes_no_later_one_of_its_module() {
 
     // A release that has read its limits must not restore them.
     let mut context = client.begin_release(None).await.unwrap();
-    context.require_same_deployment("echo");
     let app = client.find_application("echo").await.unwrap();
     let Deployment { id, source_hash, limits, .. } =
         client.list_deployments(GroupId(0), app).await.unwrap().pop().unwrap();
+    context.require_read_deployment("echo", id);
     let module = client.read_module(GroupId(0), app, id).await.unwrap();
     deploy_module(4, |options| options.limits.gas_per_input = Some(1 << 30)).await;
-    let release =
-        client.finish_release("echo", module, source_hash, limits, Default::default(), context);
-    let error = release.await.unwrap_err().to_string();
-    assert!(error.contains("no longer the latest"), "{error}");
+    // This one starts later, and a lagging shard returns the same deployment to it.
+    let mut later_context = client.begin_release(None).await.unwrap();
+    later_context.require_read_deployment("echo", id);
+    for context in [context, later_context] {
+        let (module, options) = (module.clone(), Default::default());
+        let release = client.finish_release("echo", module, source_hash, limits, options, context);
+        let error = release.await.unwrap_err().to_string();
+        assert!(error.contains("no longer the latest"), "{error}");
+    }
+}
+
+#[tokio::test]
+async fn a_first_deployment_follows_no_other_without_a_dry_run() {
+    let fixture = Fixture::start().await;
+    let client = &Client::connect(fixture.cluster.get_client_config()).await.unwrap();
+    let auditor = &Auditor::new(Runtime::new(RuntimeConfig::default()).unwrap());
+    // Another deployment overtakes it at each of its suspensions, until it is too late for that.
+    for poll_count in 1.. {
+        let app = &format!("app-{poll_count}");
+        let deploy_module = |index| {
+            let source = build_echo_module(index).into();
+            deploy_source(client, auditor, app, source, DeployOptions::default())
+        };
+        let (mut first, mut poll_indexes) = (pin!(deploy_module(1)), 0..poll_count);
+        let poll_first = |context: &mut Context<'_>| match poll_indexes.next() {
+            Some(_) => first.poll_unpin(context).map(Some),
+            None => Poll::Ready(None),
+        };
+        let result = match poll_fn(poll_first).await {
+            Some(result) => result,
+            None => {
+                // It can lose the race itself.
+                drop(deploy_module(2).await);
+                first.await
+            }
+        };
+        match result {
+            Ok(report) => return assert_eq!(report.deployment, DeploymentId(1), "{app}"),
+            Err(error) => assert!(error.to_string().contains("no longer the latest"), "{error}"),
+        }
+    }
 }
 
 async fn check_delayed_requests(client: &Client) {
