@@ -35,6 +35,12 @@ impl Answers<'_> {
         resets
     }
 
+    /// Returns whether no order of a hash map explains the changes. A sum of floats that cancel each
+    /// other can be zero in one order only.
+    fn has_certain_reset(self) -> bool {
+        self.list_resets().iter().any(|reset| !reset.is_rounding_error(f64::INFINITY))
+    }
+
     fn list_changes(self, varying_fields: &BTreeSet<String>, max_error: f64) -> Vec<LostValue> {
         list_losses_except(self.before, self.after, self.initial, &|change| {
             change.is_rounding_error(max_error) || varying_fields.contains(&change.field_path)
@@ -61,16 +67,21 @@ impl Migration<'_> {
         has_same_order: bool,
         answers: Answers<'_>,
     ) -> Result<Vec<LostValue>, RuntimeError> {
-        let resets = answers.list_resets();
-        if !resets.is_empty() {
+        let mut resets = answers.list_resets();
+        if answers.has_certain_reset() {
             return Ok(resets);
         }
         // Few orders of a sum may round differently, so that no import shows one.
         let max_error = if has_same_order { MAX_F64_ERROR } else { MAX_F32_ERROR };
         let variation = self.repeat_import(copy, state, answers, max_error)?;
-        // A map without a seed has one order after every import, which can explain any change.
-        let is_conclusive = has_same_order || variation.covers_orders;
-        Ok(if is_conclusive { answers.list_changes(&variation.fields, max_error) } else { resets })
+        resets.retain(|reset| {
+            !reset.is_rounding_error(max_error) && !variation.fields.contains(&reset.path)
+        });
+        // A map without a seed has one order after every import, which can explain any other change.
+        if resets.is_empty() && (has_same_order || variation.covers_orders) {
+            return Ok(answers.list_changes(&variation.fields, max_error));
+        }
+        Ok(resets)
     }
 
     /// Returns the changes in `answers`, except those in the fields that the source, which `instance`
@@ -82,7 +93,7 @@ impl Migration<'_> {
     ) -> Result<Vec<LostValue>, RuntimeError> {
         let mut variation = Variation::default();
         let changes = answers.list_changes(&variation.fields, MAX_F64_ERROR);
-        if changes.is_empty() || !answers.list_resets().is_empty() {
+        if changes.is_empty() || answers.has_certain_reset() {
             return Ok(changes);
         }
         if self.source.get_module().has_entry(Entry::ExportState)

@@ -231,6 +231,8 @@ fn an_answer_that_depends_on_the_order_of_a_map_is_no_loss() {
         (STATE, r#"{"sum":14.750000000000002}"#, r#"{"sum":14.75}"#, None),
         (REORDERED_STATE, r#"{"best":{"id":1}}"#, r#"{"best":{"id":0}}"#, None),
         (REORDERED_STATE, r#"{"items":{"x":1}}"#, r#"{"items":{"y":1}}"#, None),
+        (REORDERED_STATE, r#"{"sum":-8.7e-11}"#, r#"{"sum":0.0}"#, None),
+        (REORDERED_STATE, r#"{"sum":0.01}"#, r#"{"sum":0.0}"#, Some("/sum")),
         (STATE, r#"{"sum":14.76}"#, r#"{"sum":14.75}"#, Some("/sum")),
         (REORDERED_STATE, r#"{"sum":1.5,"held":7}"#, r#"{"sum":1.4,"held":0}"#, Some("/held")),
         (REORDERED_STATE, r#"{"items":{"x":1}}"#, r#"{"items":{}}"#, Some("/items")),
@@ -264,7 +266,9 @@ fn a_change_that_is_the_same_in_every_order_of_a_map_is_a_loss() {
 }
 
 /// The answers before an import and after two imports, and the field that has a lost value.
-const VARYING_ANSWERS: [([&str; 3], Option<&str>); 4] = [
+const VARYING_ANSWERS: [([&str; 3], Option<&str>); 6] = [
+    ([r#"{"sum":-8.7e-11}"#, r#"{"sum":0.0}"#, r#"{"sum":2.9e-11}"#], None),
+    ([r#"{"sum":0.01}"#, r#"{"sum":0.0}"#, r#"{"sum":0.0}"#], Some("/sum")),
     ([r#"{"best":"x"}"#, r#"{"best":"y"}"#, r#"{"best":"z"}"#], None),
     ([r#"{"sum":14.750001}"#, r#"{"sum":14.75}"#, r#"{"sum":14.749999}"#], None),
     ([r#"{"items":{"x":1}}"#, r#"{"items":{"y":1}}"#, r#"{"items":{"z":1}}"#], None),
