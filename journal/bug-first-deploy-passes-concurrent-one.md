@@ -9,7 +9,8 @@ without a dry run on the workloads that the other had created.
 therefore sent again. A sibling: the release read its limits and its predecessor from shard 0, but required the id in the cluster map. While
 that shard had not yet installed the latest deployment, the release passed it unchecked.
 
-**Fix.** A first deployment requires that there is still none. Every release requires the lower of the two ids.
+**Fix.** A first deployment requires that there is still none. Every release waits until shard 0 has the map's deployment, and
+requires the lower of the two ids. Without that wait, a deployment just after a rewind of shard 0 was refused.
 
 **Cost.** Of two concurrent first deployments that differ, the slower one fails, as later ones do.
 

@@ -109,6 +109,23 @@ impl Client {
         Ok((app, deployment))
     }
 
+    /// Returns the latest deployment of `app_name`. `read` is the latest one that shard 0 has returned.
+    /// If the cluster map has a later one, waits until that shard has installed it.
+    pub async fn wait_for_latest_deployment(
+        &self,
+        app_name: &str,
+        read: Option<Deployment>,
+    ) -> Result<Option<Deployment>, Error> {
+        let read_id = read.as_ref().map(|read| read.id).unwrap_or_default();
+        if get_latest_id(&self.get_cluster_map(), app_name) <= read_id {
+            return Ok(read);
+        }
+        match self.list_later_deployments(app_name, read_id).await {
+            Err(Error::OutcomeUnknown(reason)) => Err(Error::Unavailable(reason)),
+            later => Ok(later?.pop().or(read)),
+        }
+    }
+
     /// Returns the deployments that the metadata group has committed after `id`.
     async fn list_later_deployments(
         &self,

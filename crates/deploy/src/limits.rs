@@ -49,10 +49,11 @@ pub(crate) async fn find_latest_deployment(
     client: &Client,
     app: &str,
 ) -> Result<Option<Deployment>, Error> {
-    match list_deployments(client, app).await {
-        Err(Error::UnknownApplication(_)) => Ok(None),
-        result => Ok(result?.pop()),
-    }
+    let read = match list_deployments(client, app).await {
+        Err(Error::UnknownApplication(_)) => None,
+        result => result?.pop(),
+    };
+    client.wait_for_latest_deployment(app, read).await
 }
 
 pub(crate) async fn list_deployments(client: &Client, app: &str) -> Result<Vec<Deployment>, Error> {
