@@ -11,12 +11,25 @@ looked for the cause of a rejected input only to find messages.
 **Fix.** The ledger already has a second offset that only `--all` advances. From format version 4, a message that a
 deployment of 0.2 rejected is open if it is at or after that offset and has no copy. The scan also lists the errors of timers.
 
-A new offset from zero would also reopen the messages that an `--all` under 0.2 has passed. But the ledger cannot tell
-those from messages that an operator dismissed under 0.3, perhaps after crediting them by hand. They stay listed as closed.
+Before version 4, `redrive --all` stops at such a message, which it would otherwise close.
 
-**What remains.** Such a timer is listed as closed, and is not redriven. Under the rules of 0.2 its error removed it, so
-a later `cancel_timer` left no trace in the state. Firing it again could expire a payment that has since been captured, and
-only a replay of all later inputs could tell. `redrives_the_error_of_a_timer_of_format_version_2` is the expected failure.
+**Timers.** Under the rules of 0.2 an error removed the timer, so a later `cancel_timer` left no trace in the state. Firing it blindly
+could expire a payment that has since been captured. The redrive therefore takes three steps:
 
-**Tests.** `a_plain_redrive_closes_no_message_of_format_version_2`,
-`a_scan_lists_the_error_of_a_timer_of_format_version_2`.
+1. It replays the later inputs, and drops each timer that the guest has set or cancelled since.
+2. It appends an input that puts the timer back as a faulted one, and replays up to that input. From there on, the fold notices a cancellation.
+3. It closes the fault with the ordinary input that fires faulted timers.
+
+Only the last step changes the ledger, so a repeated or interrupted redrive fires each timer once. A single input on the condition that
+none has followed the replay was rejected, because a busy workload would never meet that condition.
+
+**Cost.** A new cause of inputs in format version 4, and one replay of the workload from its first such timer. `Client::redrive_faults`
+cannot replay, and leaves the faults from that timer on open. A dismissal that runs between the last two steps discards the timer.
+
+**What remains.** A `redrive --all` of 0.2 or 0.3 passed such faults with the very request that dismisses them, so the shard has the same state
+in both cases. Reopening them would repeat a message that an operator dismissed, perhaps after crediting it by hand. The administration
+log does record dismissals, but only as text and without offsets; a rule based on that was not built.
+`redrives_the_messages_that_a_scan_of_an_earlier_release_has_passed` is the expected failure.
+
+**Tests.** `a_plain_redrive_closes_no_message_of_format_version_2`, `redrives_the_error_of_a_timer_of_format_version_2`,
+`redrives_no_timer_of_format_version_2_that_was_cancelled_later`, `a_restored_timer_fires_only_for_a_redrive_unless_it_is_cancelled_or_exists`.

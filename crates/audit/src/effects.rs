@@ -44,6 +44,10 @@ pub enum CauseReport {
     DismissTimers {
         end: InputOffset,
     },
+    RestoreTimer {
+        timer_id: TimerId,
+        faulted_at: InputOffset,
+    },
 }
 
 impl CauseReport {
@@ -58,6 +62,9 @@ impl CauseReport {
             }
             InputCause::RedriveTimers { faulted_at, .. } => Self::RedriveTimers { faulted_at },
             InputCause::DismissTimers { end } => Self::DismissTimers { end },
+            InputCause::RestoreTimer { timer_id, faulted_at, .. } => {
+                Self::RestoreTimer { timer_id, faulted_at }
+            }
         })
     }
 }
@@ -76,6 +83,12 @@ impl fmt::Display for CauseReport {
             }
             Self::DismissTimers { end } => {
                 write!(formatter, "a dismissal of the timers that faulted before input {end}")
+            }
+            Self::RestoreTimer { timer_id: TimerId(id), faulted_at } => {
+                write!(
+                    formatter,
+                    "the restoration of timer {id}, which failed at input {faulted_at}"
+                )
             }
             Self::Message { app, key, sent_by } => {
                 write!(formatter, "a message from input {sent_by} of {app}/{key}")

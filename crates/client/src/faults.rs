@@ -1,5 +1,7 @@
 //! Lists the inputs that faulted, and redrives or dismisses them.
 
+mod removed_timers;
+
 use std::{
     collections::{BTreeMap, BTreeSet, VecDeque},
     ops::Range,
@@ -26,6 +28,8 @@ use tailfold_protocol::{
     version::FormatVersion,
 };
 
+use self::removed_timers::RemovedTimers;
+pub use self::removed_timers::{TimerChanges, TimerReplay};
 use crate::Client;
 
 const CONCURRENT_WORKLOAD_COUNT: usize = 256;
@@ -44,7 +48,7 @@ pub struct Fault {
     pub timer_id: Option<TimerId>,
     pub kind: FaultKind,
     pub reason: String,
-    /// False once the fault is redriven or dismissed, and for a timer's error under format version 2.
+    /// False once the fault is redriven or dismissed.
     pub is_open: bool,
 }
 
@@ -57,6 +61,18 @@ pub struct FaultSelection {
     /// faults, those that were committed in format version 1, which kept no ranges, and the
     /// messages, timers and copies that were rejected under a deployment from before format version 3.
     pub scans_history: bool,
+}
+
+/// Returns whether `fault` is a handler's error under format version 2, which has removed its timer.
+fn is_removed_timer(fault: &Fault) -> bool {
+    fault.kind == FaultKind::Timer && FaultKind::from_reason(&fault.reason).is_none()
+}
+
+/// What a call does with the open faults.
+#[derive(Clone, Copy)]
+enum Closure<'a> {
+    Dismissal,
+    Redrive(Option<TimerReplay<'a>>),
 }
 
 /// Reads the faults of one workload in order.
@@ -80,6 +96,7 @@ struct FaultScanner {
     call_id: Option<u64>,
     /// The faults outside `info.open_faults` that a later request dismisses, in ascending order.
     uncounted_offsets: Vec<InputOffset>,
+    removed_timers: RemovedTimers,
 }
 
 impl FaultScanner {
@@ -114,6 +131,7 @@ impl FaultScanner {
             trimmed_count: 0,
             call_id: None,
             uncounted_offsets: Vec::new(),
+            removed_timers: RemovedTimers::default(),
         })
     }
 
@@ -146,28 +164,23 @@ impl FaultScanner {
 
     /// Returns the faults among `rejections`, which ascend.
     async fn select_faults(
-        &self,
+        &mut self,
         rejections: &[(InputOffset, Option<TimerId>, &str)],
     ) -> Result<Vec<Fault>, Error> {
-        let WorkloadInfo { key, closed_fault_offset, untracked_fault_range, .. } = &self.info;
         let deliberate =
             rejections.iter().filter(|(.., reason)| FaultKind::from_reason(reason).is_none());
         let offsets: Vec<_> = deliberate.map(|(offset, ..)| *offset).collect();
         let mut prefixes = self.describe_caused_inputs(&offsets).await?;
-        let open_messages = self.select_open_messages(&offsets, &prefixes).await?;
+        let open_offsets = self.select_uncounted_open(&offsets, &prefixes).await?;
         let find_fault = |&(input_offset, timer_id, reason): &(InputOffset, _, &str)| {
             let (kind, prefix) = match FaultKind::from_reason(reason) {
                 Some(kind) => (kind, String::new()),
                 None => prefixes.remove(&input_offset)?,
             };
-            // Under the rules of format version 2, a handler's error has removed its timer.
-            let is_final = kind == FaultKind::Timer && !prefix.is_empty();
-            let is_open = !is_final
-                && (input_offset >= *closed_fault_offset
-                    || untracked_fault_range.contains(&input_offset)
-                    || (!prefix.is_empty() && open_messages.contains(&input_offset)));
+            let is_open = self.is_open_in_ledger(input_offset)
+                || (!prefix.is_empty() && open_offsets.contains(&input_offset));
             Some(Fault {
-                key: key.clone(),
+                key: self.info.key.clone(),
                 input_offset,
                 timer_id,
                 kind,
@@ -178,9 +191,14 @@ impl FaultScanner {
         Ok(rejections.iter().filter_map(find_fault).collect())
     }
 
-    /// Returns the messages at `offsets` that are open although `closed_fault_offset` has passed them.
+    /// Returns whether a redrive before format version 4 can close a fault at `offset`.
+    fn is_open_in_ledger(&self, offset: InputOffset) -> bool {
+        offset >= self.info.closed_fault_offset || self.info.untracked_fault_range.contains(&offset)
+    }
+
+    /// Returns the messages and timers at `offsets` that are open although `closed_fault_offset` has passed them.
     /// The shard has not counted their rejections, so only a scan of the history or a copy closes them.
-    async fn select_open_messages(
+    async fn select_uncounted_open(
         &self,
         offsets: &[InputOffset],
         prefixes: &BTreeMap<InputOffset, (FaultKind, String)>,
@@ -188,9 +206,8 @@ impl FaultScanner {
         let WorkloadInfo { app, key, input_tail, .. } = &self.info;
         let passed = self.info.untracked_fault_range.start..self.info.closed_fault_offset;
         let is_candidate = |offset: &InputOffset| {
-            self.is_v4
-                && passed.contains(offset)
-                && matches!(prefixes.get(offset), Some((FaultKind::Message, _)))
+            passed.contains(offset)
+                && matches!(prefixes.get(offset), Some((FaultKind::Message | FaultKind::Timer, _)))
         };
         let mut messages: BTreeSet<_> = offsets.iter().copied().filter(is_candidate).collect();
         if let Some(&first) = messages.first() {
@@ -206,7 +223,7 @@ impl FaultScanner {
     /// producer receives, although its reason is the guest's own: a copy or, under a deployment
     /// from before format version 3, a message or a timer. Only a scan of the history finds those.
     async fn describe_caused_inputs(
-        &self,
+        &mut self,
         mut offsets: &[InputOffset],
     ) -> Result<BTreeMap<InputOffset, (FaultKind, String)>, Error> {
         let (WorkloadInfo { app, key, .. }, mut prefixes) = (&self.info, BTreeMap::new());
@@ -227,7 +244,9 @@ impl FaultScanner {
                 let cause = cause.decode()?;
                 if let Some(prefix) = cause.and_then(format_message_prefix) {
                     prefixes.insert(offset, (FaultKind::Message, prefix));
-                } else if let Some(InputCause::Timer { timer_id: TimerId(id), .. }) = cause {
+                } else if let Some(InputCause::Timer { timer_id, deadline, set_by }) = cause {
+                    self.removed_timers.record_timer(offset, (timer_id, deadline, set_by));
+                    let TimerId(id) = timer_id;
                     let prefix = format!("timer {id} was removed after {TIMER_REJECTION_PREFIX}");
                     prefixes.insert(offset, (FaultKind::Timer, prefix));
                 }
@@ -336,21 +355,26 @@ impl FaultScanner {
     }
 
     /// Closes the workload's open faults in order.
-    async fn close_faults(mut self, is_dismissal: bool) -> Result<RedriveSummary, Error> {
-        let (mut closed_count, mut waiting_count) = (0, 0);
+    async fn close_faults(mut self, closure: Closure<'_>) -> Result<RedriveSummary, Error> {
+        let (mut closed_count, mut waiting_count, mut has_open_fault) = (0, 0, false);
+        // The faults from this offset stay open.
+        let mut end = self.info.position.next_input_offset;
         while let faults = self.read_faults().await?
             && !faults.is_empty()
         {
             let mut open: Vec<_> = faults.into_iter().filter(|fault| fault.is_open).collect();
-            let processed = self.info.position.next_input_offset;
-            waiting_count += open.extract_if(.., |fault| fault.input_offset >= processed).count();
-            closed_count += match is_dismissal {
-                true => self.dismiss_inputs(&open).await?,
-                false => self.redrive_inputs(&open).await?,
+            has_open_fault |= !open.is_empty();
+            if let Closure::Redrive(replay) = closure {
+                end = self.prepare_redrive(&mut open, end, replay).await?;
+            }
+            waiting_count += open.extract_if(.., |fault| fault.input_offset >= end).count();
+            closed_count += match closure {
+                Closure::Dismissal => self.dismiss_inputs(&open).await?,
+                Closure::Redrive(_) => self.redrive_inputs(&open).await?,
             };
         }
-        if closed_count > 0 || !self.info.open_faults.is_empty() {
-            self.send_redrive(self.build_redrive(self.info.position.next_input_offset)).await?;
+        if has_open_fault || !self.info.open_faults.is_empty() {
+            self.send_redrive(self.build_redrive(end)).await?;
         }
         Ok(RedriveSummary {
             workload_count: (closed_count > 0).into(),
@@ -358,6 +382,33 @@ impl FaultScanner {
             expired_count: self.take_expired_count() + self.trimmed_count,
             waiting_count: waiting_count as u64,
         })
+    }
+
+    /// Returns the offset of the first of `faults` that cannot be redriven yet, or `end` if that is
+    /// lower. Removes the timers that the guest has cancelled or replaced.
+    async fn prepare_redrive(
+        &mut self,
+        faults: &mut Vec<Fault>,
+        mut end: InputOffset,
+        replay: Option<TimerReplay<'_>>,
+    ) -> Result<InputOffset, Error> {
+        let needs_v4 = |fault: &&Fault| !self.is_open_in_ledger(fault.input_offset);
+        if let Some(fault) = faults.iter().find(needs_v4).filter(|_| !self.is_v4) {
+            end = end.min(fault.input_offset);
+        }
+        let timers =
+            faults.iter().filter(|fault| is_removed_timer(fault) && fault.input_offset < end);
+        let offsets: Vec<_> = timers.map(|fault| fault.input_offset).collect();
+        let Some(&first) = offsets.first() else { return Ok(end) };
+        match replay.filter(|_| self.is_v4) {
+            Some(replay) if self.restore_timers(&offsets, replay).await? => {
+                faults.retain(|fault| {
+                    !is_removed_timer(fault) || !self.removed_timers.is_changed(fault.input_offset)
+                });
+                Ok(end)
+            }
+            _ => Ok(first),
+        }
     }
 
     async fn dismiss_inputs(&mut self, faults: &[Fault]) -> Result<usize, Error> {
@@ -409,7 +460,15 @@ impl FaultScanner {
                     batch.push(&InputRecord { data: &[], cause: EncodedCause(&cause), ..input });
                 }
                 copy_count += timer_count;
-                if timer_count < count {
+                if is_removed_timer(&faults[count - 1]) {
+                    // The shard has not counted its fault.
+                    let cause =
+                        InputCause::RedriveTimers { faulted_at: input.offset, fault_count: 0 };
+                    batch
+                        .push(&InputRecord { cause: EncodedCause(&encode_value(&cause)), ..input });
+                    self.uncounted_offsets.push(input.offset);
+                    copy_count += 1;
+                } else if timer_count < count {
                     batch.push(&input);
                 }
                 (faults, end) = (&faults[count..], input.offset + 1);
@@ -470,14 +529,27 @@ impl Client {
     }
 
     /// Appends the input of each selected open fault again, in order. No input is appended twice,
-    /// however many calls fail, repeat or overlap.
+    /// however many calls fail, repeat or overlap. A workload's faults wait from the first timer that
+    /// failed under format version 2, which needs [`Self::redrive_faults_with`].
     pub async fn redrive_faults(
         &self,
         app_name: &str,
         selection: &FaultSelection,
         actor: Option<String>,
     ) -> Result<RedriveSummary, Error> {
-        self.close_faults(app_name, selection, false, actor).await
+        self.close_faults(app_name, selection, Closure::Redrive(None), actor).await
+    }
+
+    /// Like [`Self::redrive_faults`], and also fires the timers that failed under format version 2.
+    /// `tailfold_audit::Auditor::redrive_faults` provides `replay`.
+    pub async fn redrive_faults_with(
+        &self,
+        app_name: &str,
+        selection: &FaultSelection,
+        actor: Option<String>,
+        replay: TimerReplay<'_>,
+    ) -> Result<RedriveSummary, Error> {
+        self.close_faults(app_name, selection, Closure::Redrive(Some(replay)), actor).await
     }
 
     /// Closes the selected open faults for good, without appending their inputs.
@@ -487,7 +559,7 @@ impl Client {
         selection: &FaultSelection,
         actor: Option<String>,
     ) -> Result<RedriveSummary, Error> {
-        self.close_faults(app_name, selection, true, actor).await
+        self.close_faults(app_name, selection, Closure::Dismissal, actor).await
     }
 
     /// Returns the origin of each input in `range` that no producer appended.
@@ -513,9 +585,10 @@ impl Client {
         &self,
         app_name: &str,
         selection: &FaultSelection,
-        is_dismissal: bool,
+        closure: Closure<'_>,
         actor: Option<String>,
     ) -> Result<RedriveSummary, Error> {
+        let is_dismissal = matches!(closure, Closure::Dismissal);
         let change = Change::RecordRedrive {
             app: app_name.to_owned(),
             key: selection.key.clone(),
@@ -544,7 +617,7 @@ impl Client {
         let call_id = has_identity.then(|| self.compute_change_id(&context, &completion) as u64);
         let close_workload = |info| async move {
             let scanner = FaultScanner::open(self.clone(), info, selection.scans_history).await?;
-            FaultScanner { call_id, ..scanner }.close_faults(is_dismissal).await
+            FaultScanner { call_id, ..scanner }.close_faults(closure).await
         };
         let mut counts = workloads.map(close_workload).buffer_unordered(CONCURRENT_WORKLOAD_COUNT);
         let mut summary = RedriveSummary::default();

@@ -68,7 +68,7 @@ pub use config::{ADMIN_CLIENT_DIRECTORY, ClientConfig};
 pub use cursor::Cursor;
 pub use driver::DrivenCore;
 pub use error::{AppendError, ConnectError};
-pub use faults::{Fault, FaultSelection, RedriveSummary};
+pub use faults::{Fault, FaultSelection, RedriveSummary, TimerChanges, TimerReplay};
 pub use follower::OutputFollower;
 pub use listing::WorkloadFilter;
 pub use live_query::{LiveState, QueryError};

@@ -12,7 +12,7 @@ const SEARCH_WINDOW_SIZE = 500_000;
 
 /** Returns `[kind, label, text]` for each fact about an explained input. The page and the CSV file share them. */
 export function listFacts(input, timezone) {
-  const { timer, message, redrive, redrive_timers, dismiss_timers } = { ...input.cause, ...input.origin };
+  const { timer, message, redrive, redrive_timers, dismiss_timers, restore_timer } = { ...input.cause, ...input.origin };
   const formatValue = (value) => (value === undefined ? "absent" : formatJson(value));
   const describeEffect = ({ send, set_timer, cancel_timer }) =>
     send ? ["Message", `to ${send.app}/${send.key}${send.received_as == null ? "" : ` as input ${send.received_as}`} ${formatPayload(send)[0]}`.trim(), formatPayload(send)[1]]
@@ -27,6 +27,7 @@ export function listFacts(input, timezone) {
       `Timer ${formatJson(timer.timer_id)}, which ${timer.set_by == null ? "was" : `input ${timer.set_by}`} set for ${formatTime(timer.deadline, timezone)}`],
     redrive_timers && ["Cause", "", `Redrive of the timers that faulted at input ${redrive_timers.faulted_at}`],
     dismiss_timers && ["Cause", "", `Dismissal of the timers that faulted before input ${dismiss_timers.end}`],
+    restore_timer && ["Cause", "", `Restoration of timer ${formatJson(restore_timer.timer_id)}, which failed at input ${restore_timer.faulted_at}`],
     input.restored_time && ["Cause", "restore", `Precedes the timers that became due after the restored time, ${formatTime(input.restored_time, timezone)}`],
     message && ["Cause", "", `Message from input ${message.sent_by} of ${message.app}/${message.key}`],
     redrive && ["Cause", "", `Redrive of input ${redrive.original_offset}`],

@@ -63,6 +63,14 @@ pub enum InputCause<'a> {
     RedriveTimers { faulted_at: InputOffset, fault_count: u64 },
     /// Discards the timers that faulted at an offset below `end`.
     DismissTimers { end: InputOffset },
+    /// Keeps for a redrive the timer that its handler's error removed at the input `faulted_at`, under
+    /// the rules of format version 2. Has no effect if the workload has a timer with that id.
+    RestoreTimer {
+        timer_id: TimerId,
+        deadline: Timestamp,
+        set_by: InputOffset,
+        faulted_at: InputOffset,
+    },
 }
 
 impl InputCause<'_> {

@@ -261,7 +261,8 @@ pub struct RedriveSummary {
     pub input_count: u64,
     /// Further faults, whose inputs are past the audit horizon and cannot be appended again.
     pub expired_count: u64,
-    /// Further faults, of timers, which stay open until the input that they precede is processed.
+    /// Further faults, which stay open: of timers until the input that they precede is processed, and
+    /// those from a timer or a message of format version 2 that cannot be redriven yet.
     pub waiting_count: u64,
 }
 

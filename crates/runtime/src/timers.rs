@@ -236,6 +236,25 @@ impl PendingTimers {
         self.replace_timer(timer.timer_id, Some(faulted));
     }
 
+    /// Applies `input` and returns true if its cause is [`InputCause::RestoreTimer`].
+    pub(crate) fn restore_timer(&mut self, input: &InputRecord<'_>) -> bool {
+        let Ok(Some(InputCause::RestoreTimer { timer_id, deadline, set_by, faulted_at })) =
+            input.cause.decode()
+        else {
+            return false;
+        };
+        if !self.table.as_ref().is_some_and(|table| table.by_id.contains_key(&timer_id)) {
+            let trigger = Trigger::Redrive(faulted_at);
+            self.replace_timer(
+                timer_id,
+                Some(Timer { trigger, deadline, set_by, chain_length: 0 }),
+            );
+        }
+        // The state now includes the clock, which an earlier snapshot may have omitted.
+        self.clock.time = get_due_time(input);
+        true
+    }
+
     /// Removes the timers that faulted at an offset below `end`.
     pub(crate) fn dismiss_faults(&mut self, end: InputOffset) {
         let Some(table) = &self.table else { return };

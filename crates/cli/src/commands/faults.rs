@@ -1,7 +1,9 @@
 //! `tailfold rejections` and `tailfold redrive`: list faults, and append their inputs again.
 
 use futures_util::TryStreamExt;
+use tailfold_audit::Auditor;
 use tailfold_client::{Fault, FaultSelection, RedriveSummary};
+use tailfold_runtime::{Runtime, RuntimeConfig};
 
 use crate::{
     connection::ClusterArguments,
@@ -49,6 +51,12 @@ impl Arguments {
                  are not processed; end the workloads' pauses, and repeat this command"
             ));
         }
+        if waiting_count > 0 && self.all {
+            print_note(
+                "faults also stay open behind a timer or a message that failed under release 0.2, \
+                 until the upgrade is finished and the application has a new deployment",
+            );
+        }
         self.output.print_result(&summary, |_| {
             format!("{verb} {input_count} inputs of {workload_count} workloads.")
         })
@@ -91,9 +99,10 @@ pub async fn list_faults(
 
 pub async fn redrive_faults(arguments: Arguments) -> anyhow::Result<()> {
     let client = arguments.cluster.connect_client().await?;
+    let auditor = Auditor::new(Runtime::new(RuntimeConfig::default())?);
     arguments.print_summary(
         "Redrove",
-        client.redrive_faults(&arguments.app, &arguments.to_selection(), None).await?,
+        auditor.redrive_faults(&client, &arguments.app, &arguments.to_selection(), None).await?,
     )
 }
 

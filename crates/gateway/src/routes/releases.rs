@@ -243,7 +243,8 @@ pub(super) async fn redrive_faults(
     caller.authorize_prefix(Action::Administer, &app, "").await?;
     caller.refuse_body(request).await?;
     let client = change_key.bind_client(&caller.gateway.audit_client);
-    Ok(Json(client.redrive_faults(&app, &parameters.into(), caller.get_actor()).await?))
+    let (auditor, selection) = (caller.get_auditor(), parameters.into());
+    Ok(Json(auditor.redrive_faults(&client, &app, &selection, caller.get_actor()).await?))
 }
 
 /// Close each open fault without appending its input again

@@ -162,6 +162,7 @@ impl Workload {
                     self.timers.dismiss_faults(end);
                     outcome.has_timer_changes = true;
                 }
+                outcome.has_timer_changes |= self.timers.restore_timer(&record);
                 return Ok(Some(self.advance_position(&call, (input, timer), outcome)));
             }
         };
@@ -252,7 +253,8 @@ impl Workload {
             Some(
                 InputCause::Timer { .. }
                 | InputCause::RedriveTimers { .. }
-                | InputCause::DismissTimers { .. },
+                | InputCause::DismissTimers { .. }
+                | InputCause::RestoreTimer { .. },
             ) => Handler::Host { rejection: None },
         }
     }

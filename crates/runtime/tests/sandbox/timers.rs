@@ -220,3 +220,18 @@ fn a_migration_from_version_2_orders_the_pending_timers_and_does_not_fire_a_faul
     let firings = apply_cause(&mut workload, 500, build_timer_cause(3, 400));
     assert_eq!(firings, build_firings([(4, 300), (3, 400)]));
 }
+
+#[test]
+fn a_restored_timer_fires_only_for_a_redrive_unless_it_is_cancelled_or_exists() {
+    let (timer_id, deadline) = (TimerId(1), Timestamp(50));
+    let (set_by, faulted_at) = (InputOffset(0), InputOffset(0));
+    let restoration = InputCause::RestoreTimer { timer_id, deadline, set_by, faulted_at };
+    for (timers, later_timers, expected_count) in
+        [(&[][..], &[][..], 1), (&[], &[(1, 0)], 0), (&[(1, 900)], &[], 0)]
+    {
+        let mut workload = start_workload(V3, timers);
+        assert_eq!(apply_cause(&mut workload, 110, restoration), []);
+        assert_eq!(set_timers(&mut workload, 120, later_timers), []);
+        assert_eq!(apply_cause(&mut workload, 130, build_redrive_cause(0)).len(), expected_count);
+    }
+}

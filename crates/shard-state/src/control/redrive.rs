@@ -22,6 +22,10 @@ fn count_redriven_timers(input: &InputRecord<'_>) -> Option<u64> {
     }
 }
 
+fn is_timer_restoration(input: &InputRecord<'_>) -> bool {
+    matches!(input.cause.decode(), Ok(Some(InputCause::RestoreTimer { .. })))
+}
+
 impl ShardState {
     /// Returns the copies of the request's inputs, also those that an earlier request appended.
     pub(crate) fn apply_redrive(
@@ -35,6 +39,9 @@ impl ShardState {
         let index = index.ok_or_else(|| Error::NotFound(format!("workload {key:?}")))?;
         let processed = self.workloads[index].position.next_input_offset;
         let inputs = inputs.iter().collect::<Result<Vec<_>, _>>()?;
+        if !inputs.is_empty() && inputs.iter().all(is_timer_restoration) {
+            return self.restore_timers(index, &inputs, store, observer).map(|()| Vec::new());
+        }
         let is_ascending = (inputs.iter())
             .map(|input| (input.offset, count_redriven_timers(input).is_none()))
             .chain([(*end, false)])
@@ -54,7 +61,10 @@ impl ShardState {
         let faults = self.workloads[index].get_faults();
         let is_open = |input: &&InputRecord<'_>| {
             if *scans_history {
-                faults.is_open(input.offset) || (is_v4 && self.is_open_v2_message(index, input))
+                let is_removed_timer = count_redriven_timers(input) == Some(0);
+                faults.is_open(input.offset)
+                    || (is_v4 && is_removed_timer && faults.is_uncounted_open(input.offset))
+                    || (is_v4 && self.is_open_v2_message(index, input))
             } else {
                 input.offset >= faults.get_closed_offset()
             }
@@ -117,6 +127,24 @@ impl ShardState {
         }
         self.index_incidents(index);
         Ok(copies)
+    }
+
+    /// Appends each of `inputs` whose fault is open, and closes no fault. A repetition is harmless,
+    /// because only the redrive that closes the fault fires the timer.
+    fn restore_timers(
+        &mut self,
+        index: WorkloadIndex,
+        inputs: &[InputRecord<'_>],
+        store: &mut GroupStore,
+        observer: &mut impl ApplyObserver,
+    ) -> Result<(), Error> {
+        self.active_version.require(FormatVersion::V4, "redriving a timer of release 0.2")?;
+        for input in inputs {
+            if self.workloads[index].get_faults().is_uncounted_open(input.offset) {
+                self.save_input(index, (input.cause, &[]), store, observer);
+            }
+        }
+        Ok(())
     }
 
     /// Returns whether `input`, which was rejected, is an open message that the ledger has not counted.

@@ -4,7 +4,10 @@ use futures_util::TryStreamExt;
 use serde_json::{Value, json};
 use tailfold_client::{Client, FaultSelection};
 use tailfold_cluster::{LocalCluster, LocalOptions};
-use tailfold_protocol::{Role, fault::FaultKind, version::FormatVersion};
+use tailfold_protocol::{
+    InputOffset, Role, fault::FaultKind, origin::Redrive, shard::ShardRequest,
+    version::FormatVersion,
+};
 
 use super::{
     effects::FORWARDER,
@@ -116,14 +119,6 @@ async fn a_rejected_copy_is_a_fault_and_a_retry_returns_the_last_copy() {
     fixture.wait_until_healthy().await;
 }
 
-/// Sets a timer at each input. Its handler returns an error.
-const FAILING_TIMER: &str = r#"(module
-  (import "tailfold" "emit" (func $emit (param i32 i32)))
-  (import "tailfold" "set_timer" (func $set_timer (param i64 i64)))
-  (memory (export "memory") 1) (data (i32.const 0) "tailfold:abort:overdue")
-  (func (export "apply") (param i32 i64 i64) (call $set_timer (i64.const 7) (local.get 2)))
-  (func (export "handle_timer") (param i64 i64 i64) (call $emit (i32.const 0) (i32.const 22)) unreachable))"#;
-
 struct Version2Cluster {
     cluster: LocalCluster,
     client: Client,
@@ -190,15 +185,22 @@ impl Version2Cluster {
 
 const HISTORY: FaultSelection = FaultSelection { key: None, scans_history: true };
 
-#[tokio::test(flavor = "multi_thread")]
-async fn a_plain_redrive_closes_no_message_of_format_version_2() -> anyhow::Result<()> {
-    let mut cluster = Version2Cluster::start().await?;
+/// Inputs 1 and 2 are rejected messages, which a plain redrive of input 0 has passed.
+async fn reject_messages_in_version_2() -> anyhow::Result<Version2Cluster> {
+    let cluster = Version2Cluster::start().await?;
     cluster.deploy_module("sink", &build_receiver(1, 3), "").await?;
     cluster.deploy_module("source", FORWARDER, " --send-to sink").await?;
     cluster.run_command("append sink a --data trap").await?;
     cluster.run_command("append source a --data closed").await?;
     cluster.wait_for_offset("sink", 3).await?;
     assert_eq!(cluster.run_command("redrive sink").await?["input_count"], 1);
+    Ok(cluster)
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_plain_redrive_closes_no_message_of_format_version_2() -> anyhow::Result<()> {
+    let mut cluster = reject_messages_in_version_2().await?;
+    assert_eq!(cluster.redrive_history("sink").await?, json!([0, 2]));
     cluster.activate_latest_version().await?;
     for (is_open, expected_count) in [(true, 2), (false, 0)] {
         let messages = [1, 2].map(|offset| (offset, FaultKind::Message, is_open));
@@ -229,29 +231,104 @@ async fn redrive_reports_the_faults_that_expired_before_version_4() -> anyhow::R
     Ok(())
 }
 
+/// An input of 3 bytes sets timer 7, one of 4 bytes traps, and any other cancels the timer.
+fn build_timer_module(handler: &str) -> String {
+    format!(
+        r#"(module
+  (import "tailfold" "emit" (func $emit (param i32 i32)))
+  (import "tailfold" "set_timer" (func $set_timer (param i64 i64)))
+  (import "tailfold" "cancel_timer" (func $cancel_timer (param i64)))
+  (memory (export "memory") 1) (data (i32.const 0) "tailfold:abort:overdue")
+  (func (export "export_state")) (func (export "import_state") (param i32))
+  (func (export "apply") (param $length i32) (param i64) (param $time i64)
+    (if (i32.eq (local.get $length) (i32.const 4)) (then unreachable))
+    (if (i32.eq (local.get $length) (i32.const 3))
+      (then (call $set_timer (i64.const 7) (local.get $time)))
+      (else (call $cancel_timer (i64.const 7)))))
+  (func (export "handle_timer") (param i64 i64 i64) {handler}))"#
+    )
+}
+
+const FAILING_HANDLER: &str = "(call $emit (i32.const 0) (i32.const 22)) unreachable";
+/// Emits `due`.
+const FIXED_HANDLER: &str = "(call $emit (i32.const 19) (i32.const 3))";
+
 async fn fail_timer_in_version_2() -> anyhow::Result<Version2Cluster> {
-    let mut cluster = Version2Cluster::start().await?;
-    cluster.deploy_module("clock", FAILING_TIMER, "").await?;
+    let cluster = Version2Cluster::start().await?;
+    cluster.deploy_module("clock", &build_timer_module(FAILING_HANDLER), "").await?;
     cluster.run_command("append clock a --data set").await?;
     cluster.wait_for_offset("clock", 2).await?;
-    cluster.activate_latest_version().await?;
     Ok(cluster)
 }
 
+impl Version2Cluster {
+    /// Returns `input_count` and `waiting_count`.
+    async fn redrive_history(&self, app: &str) -> anyhow::Result<Value> {
+        let summary = self.run_command(&format!("redrive {app} --all")).await?;
+        Ok(json!([summary["input_count"], summary["waiting_count"]]))
+    }
+
+    /// Returns the number of outputs of the fixed handler, once all inputs are processed.
+    async fn count_firings(&self) -> anyhow::Result<usize> {
+        let app = self.client.find_application("clock").await?;
+        let tail = self.client.describe_workload(app, "a").await?.unwrap().input_tail;
+        self.wait_for_offset("clock", tail.0).await?;
+        let explanation = self.run_command("explain clock a").await?;
+        self.run_command("verify clock").await?;
+        Ok(explanation.to_string().matches(r#""due""#).count())
+    }
+}
+
 #[tokio::test(flavor = "multi_thread")]
-async fn a_scan_lists_the_error_of_a_timer_of_format_version_2() -> anyhow::Result<()> {
-    let cluster = fail_timer_in_version_2().await?;
-    assert_eq!(cluster.scan_history("clock").await?, [(1, FaultKind::Timer, false)]);
+async fn redrives_the_error_of_a_timer_of_format_version_2() -> anyhow::Result<()> {
+    let mut cluster = fail_timer_in_version_2().await?;
+    // A plain redrive passes the timer's offset.
+    cluster.run_command("append clock a --data trap").await?;
+    cluster.wait_for_offset("clock", 3).await?;
+    cluster.run_command("rejections clock --dismiss").await?;
+    assert_eq!(cluster.redrive_history("clock").await?, json!([0, 1]));
+    cluster.activate_latest_version().await?;
+    // Another error under the old deployment would be no fault.
+    assert_eq!(cluster.redrive_history("clock").await?, json!([0, 1]));
+    cluster.deploy_module("clock", &build_timer_module(FIXED_HANDLER), "").await?;
+    assert_eq!(cluster.client.redrive_faults("clock", &HISTORY, None).await?.waiting_count, 1);
+    for (is_open, expected_count) in [(true, 1), (false, 0)] {
+        assert_eq!(cluster.scan_history("clock").await?[0], (1, FaultKind::Timer, is_open));
+        assert_eq!(cluster.redrive_history("clock").await?, json!([expected_count, 0]));
+        assert_eq!(cluster.count_firings().await?, 1);
+    }
     Ok(())
 }
 
-/// A known issue in README.md.
 #[tokio::test(flavor = "multi_thread")]
-#[should_panic(expected = "the timer is not redriven")]
-async fn redrives_the_error_of_a_timer_of_format_version_2() {
-    let cluster = fail_timer_in_version_2().await.unwrap();
-    let summary = cluster.client.redrive_faults("clock", &HISTORY, None).await.unwrap();
-    assert_eq!(summary.input_count, 1, "the timer is not redriven");
+async fn redrives_no_timer_of_format_version_2_that_was_cancelled_later() -> anyhow::Result<()> {
+    let mut cluster = fail_timer_in_version_2().await?;
+    cluster.run_command("append clock a --data cancel").await?;
+    cluster.wait_for_offset("clock", 3).await?;
+    cluster.activate_latest_version().await?;
+    cluster.deploy_module("clock", &build_timer_module(FIXED_HANDLER), "").await?;
+    assert_eq!(cluster.redrive_history("clock").await?, json!([0, 0]));
+    assert_eq!(cluster.scan_history("clock").await?, [(1, FaultKind::Timer, false)]);
+    assert_eq!(cluster.count_firings().await?, 0);
+    Ok(())
+}
+
+/// A known issue: that release sent the request of a dismissal for the messages that it did not know.
+#[tokio::test(flavor = "multi_thread")]
+#[should_panic(expected = "the messages count as dismissed")]
+async fn redrives_the_messages_that_a_scan_of_an_earlier_release_has_passed() {
+    let redrive_messages = async {
+        let mut cluster = reject_messages_in_version_2().await?;
+        let (client, key) = (&cluster.client, "a".to_owned());
+        let app = client.find_application("sink").await?;
+        let (inputs, dismissed_counts, call) = Default::default();
+        let (shard, end) = (client.locate_shard(app, &key), InputOffset(3));
+        let scan = Redrive { app, key, inputs, end, scans_history: true, dismissed_counts, call };
+        client.request_shard(shard, ShardRequest::Redrive(scan)).await?;
+        cluster.activate_latest_version().await?;
+        cluster.redrive_history("sink").await
+    };
+    assert!(redrive_messages.await.unwrap() == json!([2, 0]), "the messages count as dismissed");
 }
 
 #[tokio::test(flavor = "multi_thread")]
