@@ -30,9 +30,7 @@ pub struct Answers<'a> {
 
 impl Answers<'_> {
     pub(super) fn list_resets(self) -> Vec<LostValue> {
-        let mut resets = list_resets(self.before, self.after, self.initial);
-        resets.retain(|reset| !reset.is_rounding_error(MAX_F64_ERROR));
-        resets
+        list_resets(self.before, self.after, self.initial)
     }
 
     /// Returns whether no order of a hash map explains the changes. A sum of floats that cancel each

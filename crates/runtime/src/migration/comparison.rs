@@ -131,11 +131,48 @@ pub(super) fn list_losses_except(
 /// Returns the first few values of `before` that `after` has reset: to their value in `initial`, or in
 /// an entry of a map to zero or an empty value. That is how an import fills a field that it did not read.
 pub(super) fn list_resets(before: &[u8], after: &[u8], initial: Option<&[u8]>) -> Vec<LostValue> {
-    let mut comparison = Comparison::default();
+    list_selected_changes([before, after], initial, is_reset)
+}
+
+/// Returns the first few fields that `after` still has, but has reset or set to another number. A
+/// constant, such as the version of a layout, may get another number than zero.
+pub(super) fn list_overwrites(
+    before: &[u8],
+    after: &[u8],
+    initial: Option<&[u8]>,
+) -> Vec<LostValue> {
+    list_selected_changes([before, after], initial, |[before, after], initial| {
+        match [before, after].map(str::parse::<f64>) {
+            [Ok(_), Ok(number)] => number == 0.0 || initial != Some(before),
+            // An entry of a map is empty once its only field is removed.
+            _ => is_reset([before, after], initial) && (initial, after) != (None, "{}"),
+        }
+    })
+}
+
+/// Decides about a value's text before and after a change, and its text in the initial state.
+type ChangeFilter = fn([&str; 2], Option<&str>) -> bool;
+
+fn is_reset([_, after]: [&str; 2], initial: Option<&str>) -> bool {
+    match (initial, after) {
+        (Some(initial), text) => initial == text,
+        (None, "0" | "0.0" | "false" | "\"\"") => true,
+        (None, text) => is_empty_value(text.as_bytes()),
+    }
+}
+
+/// Returns the losses in the values outside arrays for which `is_selected` holds.
+fn list_selected_changes(
+    [before, after]: [&[u8]; 2],
+    initial: Option<&[u8]>,
+    is_selected: ChangeFilter,
+) -> Vec<LostValue> {
+    let is_rounding_error = |loss: &LostValue| loss.is_rounding_error(MAX_F64_ERROR);
+    let mut comparison = Comparison { is_ignored: Some(&is_rounding_error), ..Default::default() };
     if let (Ok(before), Ok(after)) = (serde_json::from_slice(before), serde_json::from_slice(after))
     {
         let initial = initial.and_then(|initial| serde_json::from_slice(initial).ok());
-        comparison.find_resets(before, after, initial);
+        comparison.find_changes([before, after], initial, is_selected);
     }
     comparison.losses
 }
@@ -149,16 +186,16 @@ struct Comparison<'a> {
 }
 
 impl Comparison<'_> {
-    fn find_resets(&mut self, before: &RawValue, after: &RawValue, initial: Option<&RawValue>) {
+    fn find_changes(
+        &mut self,
+        [before, after]: [&RawValue; 2],
+        initial: Option<&RawValue>,
+        is_selected: ChangeFilter,
+    ) {
         if self.losses.len() >= MAX_LOSS_COUNT || before.get() == after.get() {
             return;
         }
-        let is_reset = match (initial, after.get()) {
-            (Some(initial), text) => initial.get() == text,
-            (None, "0" | "0.0" | "false" | "\"\"") => true,
-            (None, text) => is_empty_value(text.as_bytes()),
-        };
-        if is_reset {
+        if is_selected([before.get(), after.get()], initial.map(RawValue::get)) {
             return self.compare_values(before, Some(after), initial);
         }
         let depth = self.segments.len();
@@ -170,7 +207,7 @@ impl Comparison<'_> {
                 let Some(after) = after.get(&name) else { continue };
                 let initial = initial.get(&name).copied();
                 self.segments.push((name.0.into_owned(), initial.is_some()));
-                self.find_resets(before, after, initial);
+                self.find_changes([before, after], initial, is_selected);
                 self.segments.pop();
             }
         }

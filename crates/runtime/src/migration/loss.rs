@@ -8,7 +8,8 @@
 //!   of a field in each item of a collection, and encodings that are not JSON.
 //!
 //! From sandbox version 4, another order of an array is a loss too, unless the array is a set. So is
-//! a value that the old module's `query` shows and its export omits.
+//! a value that the old module's `query` shows and its export omits, and a field that the new export
+//! has reset or set to another number, even if the old module restores it.
 //!
 //! See journal/migration-check.md.
 
@@ -19,7 +20,9 @@ use tailfold_module::format::Entry;
 use tailfold_protocol::version::FormatVersion;
 
 use super::{
-    Answers, LostValue, Migration, list_losses,
+    Answers, LostValue, Migration,
+    comparison::list_overwrites,
+    list_losses,
     order::{Reordering, build_probe, count_elements, list_reorderings},
 };
 use crate::{Program, RuntimeError, instance::Instance};
@@ -128,6 +131,10 @@ impl Migration<'_> {
             losses.retain(|loss| unrestored.iter().any(|other| other.path == loss.path));
             if losses.is_empty() {
                 losses = unrestored;
+            }
+            // The source's import can compute a field again without reading it.
+            if losses.is_empty() && self.get_target_limits().sandbox_version >= FormatVersion::V4 {
+                losses = list_overwrites(before, after, initial.as_deref());
             }
         }
         Ok(losses)

@@ -203,7 +203,8 @@ fn create_view_workload(before: View<'_>, restored: [View<'_>; 2]) -> Workload {
 }
 
 fn load_view_module(id: u32, before: View<'_>, imported: [View<'_>; 2]) -> Program {
-    let (initial, mut data) = (["{}", INITIAL_ANSWER], String::new());
+    let (initial, mut data) =
+        ([r#"{"layout":2,"balance":0,"ids":{}}"#, INITIAL_ANSWER], String::new());
     for (index, text) in [initial, before, imported[0], imported[1]].concat().iter().enumerate() {
         data += &format!("(data (i32.const {}) {:?})", index * 100, format!("{text:100}"));
     }
@@ -327,4 +328,30 @@ fn a_list_that_the_source_does_not_import_keeps_its_order() {
         verdict.unwrap() != MigrationVerdict::Migrated,
         "the order of the list is lost unnoticed"
     );
+}
+
+#[test]
+fn an_overwritten_field_is_a_loss_although_the_source_computes_it_again() {
+    for (before, after, expected_path) in [
+        (r#"{"balance":200}"#, r#"{"balance":0}"#, Some("/balance")),
+        (r#"{"balance":200}"#, r#"{"balance":100}"#, Some("/balance")),
+        (r#"{"ids":{"a":1}}"#, r#"{"ids":{}}"#, Some("/ids")),
+        (r#"{"ids":{"a":{"paid":true}}}"#, r#"{"ids":{"a":{"paid":false}}}"#, Some("/ids")),
+        (r#"{"layout":2}"#, r#"{"layout":0}"#, Some("/layout")),
+        (r#"{"layout":2}"#, r#"{"layout":1}"#, None),
+        (r#"{"balance":200}"#, r#"{"balance":"200"}"#, None),
+        (r#"{"balance":200,"ids":{"a":{"paid":false}}}"#, r#"{"ids":{"a":{}}}"#, None),
+    ] {
+        let verdict = migrate_views([before, "{}"], [before, "{}"], [after, "{}"]);
+        assert_eq!(verdict, build_verdict(expected_path), "{before} {after}");
+    }
+}
+
+/// A known issue: a set of the two tuples, or a list of two sets, can change in the same way.
+#[test]
+#[should_panic(expected = "the swapped fields pass")]
+fn swapped_fields_of_mirrored_tuples_are_a_loss() {
+    let [before, after] = ["[[1,2],[2,1]]", "[[2,1],[1,2]]"].map(|state| [state, "{}"]);
+    let verdict = migrate_views(before, before, after);
+    assert!(verdict != MigrationVerdict::Migrated, "the swapped fields pass");
 }
