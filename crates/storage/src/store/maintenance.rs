@@ -102,16 +102,20 @@ impl GroupStore {
         // The metadata group's lane reads its few segments itself, and must not wait for the archive.
         (self.directory.group != GroupId::METADATA).then_some(())?;
         let archive = self.directory.storage.archive.clone()?;
-        let index = policy::select_archival(
-            &self.manifest.segments,
-            &self.directory.storage.config,
-            &self.times,
-        )?;
+        let (segments, config) = (&self.manifest.segments, &self.directory.storage.config);
+        let expired_index = (self.base_compaction.should_archive_expired)
+            .then(|| policy::select_expired_archival(segments, &self.times))
+            .flatten();
+        // Only a durable manifest frees the previous segment, and more stubs would take its space.
+        (expired_index.is_none() || Arc::ptr_eq(&self.manifest, &self.durable_manifest))
+            .then_some(())?;
+        let index =
+            expired_index.or_else(|| policy::select_archival(segments, config, &self.times))?;
         let manifest = self.manifest.clone();
         let age = self.times.shard_time.duration_since(manifest.segments[index].extent.sealed_at);
-        let config = &self.directory.storage.config;
-        let may_upload =
-            self.is_uploader || age.saturating_sub(config.archive_after) >= FOLLOWER_UPLOAD_DELAY;
+        let may_upload = self.is_uploader
+            || expired_index.is_some()
+            || age.saturating_sub(config.archive_after) >= FOLLOWER_UPLOAD_DELAY;
         let retry_delay = config.retry_delay;
         self.spawn_archive_job(Task::Archive, move || {
             let segment = &manifest.segments[index];

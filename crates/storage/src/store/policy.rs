@@ -204,6 +204,14 @@ pub(super) fn select_archival(
     })
 }
 
+/// Returns the index of the oldest local segment that has expired and is not a base.
+pub(super) fn select_expired_archival(segments: &[Segment], times: &Times) -> Option<usize> {
+    segments.iter().position(|segment| {
+        matches!(segment.stage, Stage::Final | Stage::Mergeable { .. })
+            && segment.extent.sealed_at < times.horizon_start
+    })
+}
+
 /// Returns the oldest group of key runs to merge.
 pub(super) fn select_key_merge<'a>(runs: &'a [KeyRun], times: &Times) -> Option<&'a [KeyRun]> {
     let window_micros = compute_window_micros(times.shard_time, times.key_expiry);

@@ -2,7 +2,8 @@
 //!
 //! A trim writes one new base before it deletes its inputs. If the disk has no space for that, the
 //! inputs become bases as they are. Each is then compacted by itself, and they are joined once that
-//! has freed space.
+//! has freed space. An archived segment cannot become a base, so a trim that includes one waits while
+//! the expired local segments move to the archive too.
 
 use std::{collections::VecDeque, io::ErrorKind};
 
@@ -25,6 +26,13 @@ pub(super) struct BaseCompaction {
     queue: VecDeque<u64>,
     /// Whether no compaction has freed space since the last trim that lacked it.
     is_join_postponed: bool,
+    /// Whether the last trim lacked space, and its inputs could not become bases.
+    pub should_archive_expired: bool,
+}
+
+fn is_disk_full(error: &StorageError) -> bool {
+    matches!(error, StorageError::Io { source, .. }
+        if matches!(source.kind(), ErrorKind::StorageFull | ErrorKind::QuotaExceeded))
 }
 
 impl GroupStore {
@@ -57,20 +65,25 @@ impl GroupStore {
             || self.manifest.workload_runs.iter().any(|run| run.file.is_remote());
         // Earlier releases read only one base.
         let can_convert = !is_remote && self.manifest.version >= FormatVersion::V4;
+        // Release 0.2 would omit the tails of an unmerged segment from its stub.
+        let can_archive = storage.archive.is_some()
+            && self.manifest.version >= FormatVersion::V3
+            && !compaction.should_archive_expired;
         let job = move || -> Result<Completion, StorageError> {
             match trim_segments(&inputs, &read_faults()?) {
-                Err(StorageError::Io { source, .. })
-                    if can_convert
-                        && matches!(
-                            source.kind(),
-                            ErrorKind::StorageFull | ErrorKind::QuotaExceeded
-                        ) =>
-                {
+                Err(error) if can_convert && is_disk_full(&error) => {
                     Ok(Box::new(move |store| store.convert_to_bases(&inputs, expired_objects)))
                 }
+                Err(error) if can_archive && is_disk_full(&error) => Ok(Box::new(|store| {
+                    store.base_compaction.should_archive_expired = true;
+                    store
+                        .scheduler
+                        .delay_task(Task::Trim, store.directory.storage.config.retry_delay);
+                })),
                 result => {
                     let base = result?;
                     Ok(Box::new(move |store| {
+                        store.base_compaction.should_archive_expired = false;
                         store.replace_segments(&inputs, base, |manifest| {
                             manifest.expired_objects.extend(expired_objects)
                         });
@@ -101,7 +114,8 @@ impl GroupStore {
         self.scheduler.delay_task(Task::Trim, self.directory.storage.config.retry_delay);
         let Some(range) = self.find_segments(inputs) else { return };
         let queue = inputs.iter().map(|segment| segment.file.id).collect();
-        self.base_compaction = BaseCompaction { queue, is_join_postponed: true };
+        self.base_compaction =
+            BaseCompaction { queue, is_join_postponed: true, should_archive_expired: false };
         self.edit_manifest(|manifest| {
             manifest.segments.splice(range, inputs.iter().map(Segment::convert_to_base));
             manifest.expired_objects.extend(expired_objects);

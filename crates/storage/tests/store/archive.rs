@@ -468,3 +468,21 @@ fn refuses_an_invalid_url() {
         assert!(error.to_string().contains("url must be") && !error.to_string().contains("secret"));
     }
 }
+
+#[test]
+#[should_panic(expected = "objects outlast the horizon")]
+fn deletes_the_objects_that_only_a_lost_replica_had_archived() {
+    let (mut model, mut replica, archive) = create_archived_history(SHORT_HORIZON);
+    let lost_archive = archive.clone();
+    let mut lost = Replica::with_storage(move |disk| {
+        let config = StoreConfig { compression_level: 3, ..create_config() };
+        Storage::new(config, disk).with_archive(lost_archive.clone())
+    });
+    lost.follow_log(&model);
+    for duration in [10 * SHORT_HORIZON, SHORT_HORIZON] {
+        model.append_seal(duration);
+        replica.follow_log(&model);
+    }
+    let names = list_segment_objects(&archive);
+    assert!(names.is_empty(), "objects outlast the horizon: {names:?}");
+}

@@ -1,5 +1,7 @@
 //! Trims on a disk that has no space for their base.
 
+use std::sync::{Arc, atomic::Ordering};
+
 use rand::RngExt;
 use tailfold_protocol::{GroupId, version::FormatVersion};
 use tailfold_storage::inspect_store;
@@ -8,7 +10,7 @@ use crate::{
     SHORT_HORIZON,
     check::check_replica,
     model::Model,
-    replica::{DIRECTORY, Replica},
+    replica::{DIRECTORY, MemoryArchive, Replica},
 };
 
 const FREE_BYTES: u64 = 40 << 10;
@@ -92,4 +94,48 @@ fn keeps_every_answer_through_restarts_and_transfers_while_trims_lack_space() {
         }
     }
     assert!(base_count > 1, "no trim lacked space");
+}
+
+/// Returns a replica whose history has expired on a full disk. An outage of the archive has kept the
+/// last `local_entry_count` entries on that disk.
+fn expire_archived_history(version: FormatVersion, local_entry_count: usize) -> (Model, Replica) {
+    let archive = Arc::<MemoryArchive>::default();
+    let mut replica = Replica::new(Some(archive.clone()));
+    let mut model = Model::new(0, 200, 100 * SHORT_HORIZON);
+    model.version = version;
+    for (entry_count, is_down) in [(1_500, false), (local_entry_count, true)] {
+        archive.is_down.store(is_down, Ordering::Relaxed);
+        model.append_random_entries(entry_count);
+        model.append_seal(SHORT_HORIZON);
+        replica.follow_log(&model);
+    }
+    assert!(!replica.list_files("stub").is_empty());
+    model.append_seal(1_000 * SHORT_HORIZON);
+    replica.disk.set_capacity_bytes(Some(replica.disk.get_used_bytes() + FREE_BYTES));
+    replica.apply_log(&model);
+    archive.is_down.store(false, Ordering::Relaxed);
+    for _ in 0..3_000 {
+        replica.run_job().unwrap();
+    }
+    check_replica(&replica, &model).unwrap();
+    (model, replica)
+}
+
+#[test]
+fn makes_space_for_a_trim_of_archived_segments_by_archiving_the_local_ones() {
+    for version in [FormatVersion::V3, FormatVersion::V4] {
+        let (model, mut replica) = expire_archived_history(version, 4_000);
+        assert_eq!((count_bases(&replica), replica.list_files("stub").len()), (1, 0));
+        assert!(sum_segment_bytes(&replica) > FREE_BYTES);
+        replica.reopen().unwrap();
+        replica.apply_log(&model);
+        check_replica(&replica, &model).unwrap();
+    }
+}
+
+#[test]
+#[should_panic(expected = "the trim has not run")]
+fn trims_archived_segments_on_a_disk_that_is_full_of_stubs() {
+    let (_, replica) = expire_archived_history(FormatVersion::V4, 0);
+    assert!(replica.list_files("stub").is_empty(), "the trim has not run");
 }
