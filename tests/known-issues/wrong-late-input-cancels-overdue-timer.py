@@ -1,5 +1,5 @@
 """A timer becomes due after the old cluster has stopped. An input that cancels it is first sent
-after that deadline, in the restore's pause or (--resume) to a cluster that skips the pause. The
+after that deadline, in the restore's pause. The
 timer precedes that input, and the state at a time between the two includes the timer or reports
 it as unfired. Control: the input is sent after `resume --all`."""
 
@@ -13,8 +13,6 @@ from support.backup import NodeCluster
 from support.harness import Result, require, run_check
 from support.installed import InstalledCluster
 
-SKIPS_PAUSE = "--resume" in sys.argv
-
 
 def check_late_input(is_control: bool) -> Result:
     with tempfile.TemporaryDirectory() as archive:
@@ -26,9 +24,7 @@ def check_late_input(is_control: bool) -> Result:
             source.read_command_output("backup", "wait")
         time.sleep(13)
         audit_time = datetime.now(UTC).strftime("%Y-%m-%dT%H:%M:%S.%fZ")
-        with NodeCluster(
-            f"--lanes 1 --restore-from file://{archive}" + " --resume" * SKIPS_PAUSE, 20
-        ) as cluster:
+        with NodeCluster(f"--lanes 1 --restore-from file://{archive}", 20) as cluster:
 
             def read_states(label: str) -> list[dict]:
                 states = [
@@ -56,26 +52,12 @@ def check_late_input(is_control: bool) -> Result:
                 return states
 
             cluster.run_init()
-            if SKIPS_PAUSE:
-                for node_id in cluster.node_ids:
-                    cluster.start_node(node_id)
-                while (
-                    cluster.request(
-                        "POST",
-                        "/v1/apps/events/workloads/k0/inputs",
-                        b"c 8 0",
-                        {"Idempotency-Key": "late"},
-                    )[0]
-                    != 200
-                ):
-                    time.sleep(0.01)
-            else:
-                cluster.start_nodes()
-                read_states("paused")
-                if is_control:
-                    cluster.read_command_output("resume", "--all")
-                cluster.append_records("events", [("k0", b"c 8 0")])
+            cluster.start_nodes()
+            read_states("paused")
+            if is_control:
                 cluster.read_command_output("resume", "--all")
+            cluster.append_records("events", [("k0", b"c 8 0")])
+            cluster.read_command_output("resume", "--all")
             require(
                 cluster.measure_call("events", "k0", 40) < 40, "k0 has no output after the restore"
             )

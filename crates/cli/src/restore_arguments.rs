@@ -29,7 +29,7 @@ pub struct RestoreArguments {
     #[arg(long, value_name = "REGION", requires = "restore_from")]
     restore_region: Option<String>,
     /// Do not wait for `resume --all`. Timers then fire as soon as the backup's inputs and messages
-    /// are processed, before producers can resend the lost inputs
+    /// are processed, before producers can resend the lost inputs. Appends that can affect a timer wait for that
     #[arg(long, requires = "restore_from")]
     pub resume: bool,
 }

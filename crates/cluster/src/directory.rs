@@ -22,7 +22,7 @@ use tailfold_protocol::{
     backup::RestoreConfig,
     cluster::{ClusterMap, NodeInfo, Retention},
     placement::assign_initial_placements,
-    restore_pause::RestorePhase,
+    restore_pause::{DrainPolicy, RestorePhase},
     version::FormatVersion,
 };
 use tailfold_transport::{
@@ -323,7 +323,9 @@ fn build_cluster_map(
     let lane_count = u32::from(lane_count).min(shard_count) as u16;
     let mut map = ClusterMap::new(lane_count, replica_count, retention);
     map.active_version = settings.format_version;
-    if let Some(PreparedRestore { source_map, config, .. }) = &settings.restore {
+    if let Some(PreparedRestore { source_map, config, timer_free_applications, .. }) =
+        &settings.restore
+    {
         if source_map.shards.len() != shard_count as usize {
             return refuse_options(format!(
                 "shard_count={shard_count}, but the backup has {} shards",
@@ -339,6 +341,13 @@ fn build_cluster_map(
         // Every node is new, and the pause keeps the history only from version 4 on.
         map.active_version = tailfold_protocol::version::FormatVersion::LATEST;
         map.start_restore_pause(config.time, phase);
+        // `resume --all` still waits for the backlog of an application that can have no message loop.
+        let delays_appends = settings.skips_restore_pause;
+        let exempt_deployments = (timer_free_applications.iter())
+            .filter(|application| delays_appends || application.can_send)
+            .map(|application| (application.app, application.latest_deployment))
+            .collect();
+        map.drain_policy = DrainPolicy { delays_appends, exempt_deployments };
         map.origin_cluster_id.get_or_insert_with(|| config.sources[0].cluster_id.clone());
     }
     map.nodes = nodes.iter().map(describe_node).collect();

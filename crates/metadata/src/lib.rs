@@ -7,6 +7,7 @@ mod applications;
 mod recovery;
 mod replicated;
 mod state;
+mod timer_reach;
 mod tokens;
 
 use std::{
@@ -31,7 +32,9 @@ use tailfold_service::{Context, Requester, RestoreError, Service, Session};
 use tailfold_storage::{GroupStore, Query, ReadResult, StorageError};
 
 use self::replicated::{ADMIN_LOG, Command, Outcome};
-pub use self::{applications::Applications, replicated::ReplicatedState};
+pub use self::{
+    applications::Applications, replicated::ReplicatedState, timer_reach::TimerFreeApplication,
+};
 
 const MAX_PENDING_REQUESTS: usize = 4096;
 const RETRY_INTERVAL: Duration = Duration::from_millis(10);

@@ -19,5 +19,5 @@ pub use crate::{
     error::ValidationError,
     instrument::instrument_module,
     limits::{MAX_STACK_SIZE, WASM_PAGE_BYTES, check_limits},
-    verify::{check_sandbox_version, verify_deployment},
+    verify::{check_sandbox_version, list_guest_imports, verify_deployment},
 };

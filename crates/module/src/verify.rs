@@ -46,6 +46,13 @@ pub fn verify_deployment(module: &[u8], limits: &GuestLimits) -> Result<(), Vali
     Ok(())
 }
 
+/// Returns the host functions that the guest of an instrumented `module` imports.
+pub fn list_guest_imports(module: &[u8]) -> Result<Vec<HostFunction>, ValidationError> {
+    let bodies = GuestParts::parse(module)?.bodies;
+    let stubs = bodies.split_last().map_or(&[][..], |(_dispatcher, functions)| functions);
+    stubs.iter().filter_map(|body| identify_import_stub(body).transpose()).collect()
+}
+
 fn count_imports(module: &[u8]) -> u32 {
     let mut payloads = Parser::new(0).parse_all(module).map_while(Result::ok);
     let count = payloads.find_map(|payload| match payload {

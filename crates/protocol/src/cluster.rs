@@ -11,7 +11,7 @@ use crate::{
     AppId, DeploymentId, Digest, DirectiveId, Error, GroupId, LaneId, NodeId, Role, Timestamp,
     access::{Action, Grant, Scope},
     machine::Target,
-    restore_pause::{RestorePause, RestorePhase},
+    restore_pause::{DrainPolicy, RestorePause, RestorePhase},
     version::{FormatVersion, since_v2},
 };
 
@@ -65,6 +65,9 @@ pub struct ClusterMap {
     /// Empty in a map without tokens.
     #[serde(default, with = "crate::version::since_v4")]
     pub recovered_tokens: RecoveredTokens,
+    /// Has no meaning once the shards have ended `restore_pause`.
+    #[serde(default, with = "crate::version::since_v4")]
+    pub drain_policy: DrainPolicy,
 }
 
 /// The tokens of the map from which the metadata group continued after its latest recovery.
@@ -171,6 +174,7 @@ impl ClusterMap {
             left_v1_at: None,
             recoveries: BTreeMap::new(),
             origin_cluster_id: None,
+            drain_policy: DrainPolicy::default(),
             restore_pause: None,
             override_count: 0,
             unreported_shards: BTreeSet::new(),
@@ -223,6 +227,7 @@ impl ClusterMap {
             shards: self.shards,
             metadata_group: self.metadata_group,
             tokens: self.tokens,
+            drain_policy: DrainPolicy::default(),
             restore_pause: None,
             recovered_tokens: RecoveredTokens::default(),
             ..source.clone()

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
 
-use crate::{AppId, Timestamp};
+use crate::{AppId, DeploymentId, Timestamp, cluster::ClusterMap};
 
 /// In both phases, each saved input precedes the timers that became due after the restored time,
 /// those timers do not fire, and no idempotency key expires.
@@ -20,6 +20,29 @@ pub enum RestorePhase {
 pub struct RestorePause {
     pub restored_time: Timestamp,
     pub phase: RestorePhase,
+}
+
+/// How a restored cluster runs the phase [`RestorePhase::Draining`].
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct DrainPolicy {
+    /// Whether nothing is resent. Every append is then new, and waits to follow the overdue timers.
+    pub delays_appends: bool,
+    /// Applications that can neither set a timer nor send, even indirectly, to one that can. The drain
+    /// ignores them. Each has its latest deployment at the restored time.
+    pub exempt_deployments: BTreeMap<AppId, DeploymentId>,
+}
+
+impl ClusterMap {
+    /// Returns the applications that the drain ignores. A later deployment of one can connect the
+    /// others to a timer too.
+    pub fn list_drain_exempt_apps(&self) -> BTreeSet<AppId> {
+        let deployments = &self.drain_policy.exempt_deployments;
+        let is_current = deployments.iter().all(|(app, deployment)| {
+            let application = self.applications.get(app.0 as usize);
+            application.is_some_and(|application| application.latest_deployment == *deployment)
+        });
+        deployments.keys().copied().filter(|_| is_current).collect()
+    }
 }
 
 /// A shard's part in the decision to end the phase [`RestorePhase::Draining`].

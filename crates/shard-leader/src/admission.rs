@@ -243,10 +243,26 @@ fn check_records(
         if has_key_prefix || checked_app != Some(record.app) {
             session.authorize_workloads(map, Action::Append, record.app, record.key)?;
             check_installation(context, state, record.app)?;
+            check_restore_drain(map, state, record.app)?;
             checked_app = Some(record.app);
         }
     }
     check_disks(context)
+}
+
+/// An input that is saved during the drain precedes the overdue timers, as only a resent one may.
+fn check_restore_drain(map: &ClusterMap, state: &ShardState, app: AppId) -> Result<(), Error> {
+    if state.restore_pause.is_some()
+        && map.drain_policy.delays_appends
+        && !map.list_drain_exempt_apps().contains(&app)
+    {
+        return Err(Error::Unavailable(
+            "the restored cluster first processes the inputs and messages of its backup; if it has \
+             no gateway, or this continues, run `tailfold resume --all`"
+                .into(),
+        ));
+    }
+    Ok(())
 }
 
 fn check_disks(context: &Context<'_>) -> Result<(), Error> {

@@ -12,7 +12,7 @@ use crate::status::Describer;
 
 impl Describer<'_, '_> {
     /// Omits the work that waits for an operator: the inputs of paused workloads, and the messages
-    /// to a missing application or beyond a quota.
+    /// to a missing application or beyond a quota. Also omits the applications that cannot affect a timer.
     pub fn describe_restore_pause(&self) -> Option<RestoreStatus> {
         let state = self.state;
         let (pause, counters) = (state.restore_pause?, state.counters);
@@ -30,16 +30,26 @@ impl Describer<'_, '_> {
         let mut busy_apps: BTreeSet<_> =
             destinations.filter(is_deliverable).map(Destination::get_sender).collect();
         busy_apps.extend(state.list_unheld_deadlines().map(|(app, _)| app));
-        let has_runnable_inputs =
+        let mut has_runnable_inputs =
             counters.processed_input_count + counters.paused_input_count < counters.input_count;
         if has_runnable_inputs {
             busy_apps.extend(self.list_input_waits().map(|wait| wait.app));
         }
+        let exempt_apps = self.context.cluster_map.list_drain_exempt_apps();
+        if !exempt_apps.is_empty() {
+            // The summary can miss only inputs that arrived during its pass, which count as activity.
+            let mut progress = self.summary.progress.iter();
+            has_runnable_inputs &= progress.any(|(app, progress)| {
+                progress.oldest_input.is_some() && !exempt_apps.contains(app)
+            });
+        }
+        busy_apps.retain(|app| !exempt_apps.contains(app));
         let is_idle = pause.phase == RestorePhase::Draining
             && !has_runnable_inputs
             && busy_apps.is_empty()
             && state.find_pending_review().is_none();
-        let activity_counts = state.drain_activity_counts.clone();
+        let mut activity_counts = state.drain_activity_counts.clone();
+        activity_counts.retain(|app, _| !exempt_apps.contains(app));
         Some(RestoreStatus { pause, is_idle, busy_apps, activity_counts })
     }
 }

@@ -8,7 +8,7 @@ use std::{path::Path, sync::Arc};
 use tailfold_backup::{
     GroupRestore, RestoreError, RestorePlan, SelectedSource, open_sources, select_source,
 };
-use tailfold_metadata::ReplicatedState;
+use tailfold_metadata::{ReplicatedState, TimerFreeApplication};
 use tailfold_protocol::{
     GroupId, Timestamp,
     archive::ArchiveConfig,
@@ -44,6 +44,7 @@ pub struct PreparedRestore {
     pub config: RestoreConfig,
     /// The source's map at the restored time.
     pub source_map: Arc<ClusterMap>,
+    pub timer_free_applications: Vec<TimerFreeApplication>,
     /// The other clusters at the URL that never completed a backup, such as those of failed restores.
     pub skipped_cluster_ids: Vec<String>,
 }
@@ -68,18 +69,27 @@ pub fn prepare_restore_with(
     let config = RestoreConfig { time, source_time, sources };
     let storage = Storage::new(StoreConfig::default(), Arc::new(MemoryFileSystem::new()))
         .with_sources(open_sources(opener, &config)?.with_retries());
-    Ok(PreparedRestore { config, source_map: read_source_map(&storage)?, skipped_cluster_ids })
+    let (source_map, Replay { state, store, .. }) = replay_source_metadata(&storage)?;
+    let timer_free_applications = state.list_timer_free_applications(&store)?;
+    Ok(PreparedRestore { config, source_map, timer_free_applications, skipped_cluster_ids })
 }
 
 /// Returns the map of the source of `storage` at the restored time. Writes to the file system of
 /// `storage`, which should be in memory. Blocks.
 pub fn read_source_map(storage: &Storage) -> Result<Arc<ClusterMap>, RestoreError> {
+    replay_source_metadata(storage).map(|(map, _)| map)
+}
+
+fn replay_source_metadata(
+    storage: &Storage,
+) -> Result<(Arc<ClusterMap>, Replay<ReplicatedState>), RestoreError> {
     let replay = Replay::<ReplicatedState>::replay_backup(
         storage,
         Path::new("/metadata"),
         GroupId::METADATA,
     )?;
-    Ok(replay.state.get_cluster_map().expect("a backup starts after the initialization").clone())
+    let map = replay.state.get_cluster_map().expect("a backup starts after the initialization");
+    Ok((map.clone(), replay))
 }
 
 /// Like [`read_source_map`], for the state and the store of a shard.

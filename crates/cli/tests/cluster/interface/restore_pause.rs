@@ -1,13 +1,18 @@
 //! The pause in which a restored cluster starts.
 
+use std::path::Path;
+
 use serde_json::{Value, json};
-use tailfold_protocol::{Role, Timestamp};
+use tailfold_client::Client;
+use tailfold_cluster::{LocalCluster, LocalOptions};
+use tailfold_log::{RestoreRequest, prepare_restore};
+use tailfold_protocol::{Role, Timestamp, records::AppendRecord};
 
 use super::{
     backup::wait_for_backup,
     fixture::{Fixture, Reply},
 };
-use crate::support::{create_directory_archive, wait_until};
+use crate::support::{BINARY, create_directory_archive, wait_until};
 
 /// Input 0 authorizes a payment for 5 s, and each later one captures it.
 const PAYMENTS: &str = r#"(module
@@ -138,7 +143,7 @@ async fn forwarded_resends_precede_overdue_timers_and_endless_messages_are_named
     let mut fixture = Fixture::start_with(|options| options.settings.archive = archive).await;
     fixture.send("PUT /v1/apps/payments", PAYMENTS).await.parse_json();
     fixture.send("PUT /v1/apps/forwarder?send_to=payments", FORWARDER).await.parse_json();
-    fixture.send("PUT /v1/apps/echo", ECHO).await.parse_json();
+    fixture.send("PUT /v1/apps/echo?send_to=forwarder", ECHO).await.parse_json();
     wait_for_backup(&fixture).await;
     for key in ["shop", "abandoned"] {
         append_action(&fixture, key, "authorize").await;
@@ -171,4 +176,83 @@ async fn forwarded_resends_precede_overdue_timers_and_endless_messages_are_named
     fixture.run_checked("state payments shop").await;
     assert_eq!(read_outputs(&fixture, "shop").await, "captured\n");
     fixture.run_checked("verify payments").await;
+}
+
+/// Returns a fixture and a time after which the timers of `payments/shop` and
+/// `payments/direct` have become due. The messages of `echo` never stop.
+async fn create_overdue_backup(archive: &Path) -> (Fixture, Timestamp) {
+    let archive = Some(create_directory_archive(archive));
+    let fixture = Fixture::start_with(|options| options.settings.archive = archive).await;
+    fixture.send("PUT /v1/apps/payments", PAYMENTS).await.parse_json();
+    fixture.send("PUT /v1/apps/forwarder?send_to=payments", FORWARDER).await.parse_json();
+    fixture.send("PUT /v1/apps/echo", ECHO).await.parse_json();
+    wait_for_backup(&fixture).await;
+    append_input(&fixture, "echo", "echo", "start").await;
+    append_action(&fixture, "shop", "authorize").await;
+    let receipt = append_action(&fixture, "direct", "authorize").await;
+    let time: jiff::Timestamp = receipt["timestamp"].as_str().unwrap().parse().unwrap();
+    let has_expired = async || read_outputs(&fixture, "direct").await == "expired\n";
+    wait_until("the source's timers fire", has_expired).await.unwrap();
+    wait_for_backup(&fixture).await;
+    (fixture, Timestamp(time.as_microsecond()))
+}
+
+#[tokio::test]
+async fn endless_messages_that_can_reach_no_timer_do_not_hold_the_overdue_timers() {
+    let directory = tempfile::tempdir().unwrap();
+    let (mut fixture, time) = create_overdue_backup(directory.path()).await;
+    fixture.restore_paused_cluster(Some(time), None);
+    append_input(&fixture, "forwarder", "front", "rrrcapture").await;
+    fixture.run_checked("resume --all").await;
+    let has_expired = async || read_outputs(&fixture, "direct").await == "expired\n";
+    wait_until("the restored timer fires", has_expired).await.unwrap();
+    fixture.run_checked("state payments shop").await;
+    assert_eq!(read_outputs(&fixture, "shop").await, "captured\n");
+}
+
+#[tokio::test]
+async fn new_inputs_follow_the_overdue_timers_of_a_restore_without_a_pause() {
+    let directory = tempfile::tempdir().unwrap();
+    let (mut fixture, time) = create_overdue_backup(directory.path()).await;
+    fixture.cluster.kill_nodes();
+    let archive = create_directory_archive(directory.path());
+    let request = RestoreRequest { archive, cluster_id: None, time: Some(time) };
+    let restore = std::thread::spawn(move || prepare_restore(&request)).join().unwrap().unwrap();
+    let mut options = LocalOptions { agent_count: 1, ..LocalOptions::new(BINARY) };
+    (options.settings.shard_count, options.settings.lane_count) = (4, 2);
+    (options.settings.restore, options.settings.skips_restore_pause) = (Some(restore), true);
+    let cluster_directory = tempfile::tempdir().unwrap();
+    let mut cluster = LocalCluster::open(&cluster_directory.path().join("new"), options).unwrap();
+    // Without a gateway, nothing ends the drain.
+    for node in [Role::Log, Role::Agent]
+        .into_iter()
+        .flat_map(|role| cluster.list_nodes(role))
+        .collect::<Vec<_>>()
+    {
+        cluster.start_node(node, &[]).unwrap();
+    }
+    let client = Client::connect(cluster.get_client_config()).await.unwrap();
+    let append_capture = async |app, key| {
+        let app = client.get_cluster_map().find_application(app).unwrap();
+        client.append(&AppendRecord { app, key, idempotency_key: b"", data: b"capture" }).await
+    };
+    let resume_cluster = async {
+        // This follows the captures in its shard, and waits for no timer.
+        append_capture("echo", "other").await.unwrap();
+        client.resume_cluster(None).await.unwrap();
+    };
+    let (direct, forwarded, ()) = tokio::join!(
+        append_capture("payments", "direct"),
+        append_capture("forwarder", "front"),
+        resume_cluster
+    );
+    direct.and(forwarded).unwrap();
+    cluster.start_nodes().unwrap();
+    cluster.wait_until_ready().unwrap();
+    (fixture.token, fixture.cluster) = (cluster.get_token().0, cluster);
+    for key in ["direct", "shop"] {
+        let is_captured = async || read_outputs(&fixture, key).await.contains("captured");
+        wait_until("the capture is processed", is_captured).await.unwrap();
+        assert_eq!(read_outputs(&fixture, key).await, "expired\ncaptured\n", "key={key}");
+    }
 }
