@@ -22,4 +22,11 @@ that report. A batch with a key in that shard starts the pipeline again, with it
 **What remains.** A producer from before the outage waits once it needs a new pipeline, for the reason above. Any producer waits behind a
 batch with a key in that shard, because it has one sequence for all keys.
 
+Two ways to start an earlier producer without that shard were designed and not built.
+
+- Store the sequences that were saved without the shard, and compare them with its parts when it returns. That prevents the duplicate, but
+  only by failing the kafkajs producer for good, where today it waits. The gateway sees the same with and without such a part.
+- Start a producer that no available shard has registered before. It covers only a first batch, and is wrong for a producer that began
+  before format version 4, whose pipelines did not register.
+
 **Tests.** `a_new_client_uses_the_available_shards`, and the expected failure `an_earlier_producer_uses_the_available_shards`.

@@ -83,9 +83,6 @@ pub fn run_variant(seed: u64, variant: Variant) -> Result<RunSummary, Violation>
     if variant == Variant::Kafka {
         kafka::adapt_profile(&mut profile, &mut scheduler);
     }
-    if variant.has_payments() {
-        payments::adapt_profile(&mut profile);
-    }
     tracing::info!(seed, ?profile);
     let mut simulation = Simulation::start(profile, scheduler)?;
     for round_index in 0..simulation.profile.round_count {

@@ -132,6 +132,16 @@ impl Recording {
         }
     }
 
+    /// Ends the retries of the appends so far, whose outcomes must be known. Their keys expire.
+    pub fn expire_idempotency_keys(&mut self) {
+        for append in &mut self.appends {
+            append.has_idempotency_key = false;
+            if append.offset.is_some() {
+                append.state = AppendState::Acknowledged;
+            }
+        }
+    }
+
     /// Returns an append that is in flight, or that failed and can be retried under its key.
     pub fn find_unresolved_append(&self) -> Option<usize> {
         self.appends.iter().position(|append| match append.state {

@@ -86,6 +86,8 @@ struct Scenario {
     simulation: Simulation,
     cause: Cause,
     disturbance: Disturbance,
+    /// Whether an outage of the archive starts only once a time is restorable.
+    awaits_first_backup: bool,
     /// Plants a defect in the cluster's answers.
     distort_observations: fn(&mut Observations),
 }
@@ -102,6 +104,11 @@ fn fetch_waiting_count(simulation: &mut Simulation) -> Result<Option<u64>, Viola
     Ok(answer.map(|answer| answer.input_count - answer.processed_input_count))
 }
 
+fn has_backup(simulation: &mut Simulation) -> Result<bool, Violation> {
+    let backup = simulation.fetch_observations()?.backup.ok().flatten();
+    Ok(backup.is_some_and(|backup| backup.get_restorable_period().is_some()))
+}
+
 impl Scenario {
     fn start(seed: u64) -> Result<Self, Violation> {
         use Disturbance::*;
@@ -109,6 +116,8 @@ impl Scenario {
             [None, ClockStep, LeaderRestart, ClockStepAndLeaderLoss, ClockStepAndAllRestarts];
         let cause = Cause::ALL[seed as usize % Cause::ALL.len()];
         let disturbance = disturbances[seed as usize / Cause::ALL.len() % disturbances.len()];
+        let awaits_first_backup =
+            (seed as usize / Cause::ALL.len() / disturbances.len()).is_multiple_of(2);
         let mut scheduler = Scheduler::new(seed);
         let profile = Profile {
             log_node_count: if cause == Cause::IsolatedProducer { 6 } else { 3 },
@@ -132,11 +141,19 @@ impl Scenario {
         }
         simulation.require_progress()?;
         simulation.require_health()?;
-        Ok(Self { simulation, cause, disturbance, distort_observations: |_| {} })
+        Ok(Self {
+            simulation,
+            cause,
+            disturbance,
+            awaits_first_backup,
+            distort_observations: |_| {},
+        })
     }
 
     fn run(mut self) -> Result<Simulation, Violation> {
         let (work, since) = (self.cause.get_work(), self.start_wait()?);
+        // Without a first backup, the age counts from 1970.
+        let is_overdue_at_once = work == Work::Backup && !has_backup(&mut self.simulation)?;
         if self.disturbance == Disturbance::ClockStepAndAllRestarts {
             // After the short step, the clocks can catch up before the restarts.
             let step = self.simulation.world.scheduler.draw_item(&[2 * POLL_INTERVAL, CLOCK_STEP]);
@@ -163,6 +180,7 @@ impl Scenario {
             let elapsed = self.simulation.get_true_time().duration_since(since);
             ensure!(
                 elapsed + EARLY_TOLERANCE >= MAX_STALL
+                    || is_overdue_at_once
                     || report
                         .waits
                         .iter()
@@ -248,10 +266,10 @@ impl Scenario {
                 simulation.append_inputs(client, 0, &[Behavior::EmitOnce]);
             }
             Cause::ArchiveOutage => {
-                // Without a first backup, the age would count from 1970.
-                while (simulation.fetch_observations()?.backup.ok().flatten())
-                    .is_none_or(|backup| backup.get_restorable_period().is_none())
-                {
+                let deadline = simulation.world.scheduler.now + MAX_STALL;
+                while self.awaits_first_backup && !has_backup(simulation)? {
+                    let is_in_time = simulation.world.scheduler.now < deadline;
+                    ensure!(is_in_time, Liveness, "no time is restorable after {MAX_STALL:?}");
                     simulation.run_for(POLL_INTERVAL)?;
                 }
                 simulation.set_archive_outage(true);

@@ -33,7 +33,6 @@ use crate::{
     check::{Violation, ensure, fail},
     guest::Guests,
     kafka::CLIENT_NODE,
-    profile::Profile,
     simulation::{MAX_STALL, Simulation},
     world::Machine,
 };
@@ -98,14 +97,6 @@ impl Payments {
         ];
         counts.into_iter().map(|(name, count)| (name.to_owned(), count))
     }
-}
-
-/// The other traffic resends its keyed inputs of all rounds after a resumption, when a long pause has
-/// made their keys expire, so it uses no keys. With a short horizon it needs them, so only the variant
-/// without restores has one.
-pub fn adapt_profile(profile: &mut Profile) {
-    profile.idempotency_key_probability = 0.0;
-    profile.short_audit_horizon.take_if(|_| profile.variant == crate::Variant::RestoredPayments);
 }
 
 /// Retries the input with its idempotency key until it is acknowledged.

@@ -46,6 +46,9 @@ impl Simulation {
         self.require_convergence()?;
         let clock_jump = self.world.scheduler.draw_item(&[Duration::ZERO, LONG_PAUSE]);
         self.world.scheduler.skipped_time += clock_jump;
+        if !clock_jump.is_zero() {
+            self.history.expire_idempotency_keys();
+        }
         self.run_for(Duration::from_secs(4))?;
 
         self.start_resends(restored_time.saturating_sub(RESEND_OVERLAP));

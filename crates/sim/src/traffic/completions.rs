@@ -69,6 +69,7 @@ impl Simulation {
         shard: GroupId,
         chunk: &OutputChunk,
     ) -> Result<(), Violation> {
+        let horizon_start = self.history.get_max_horizon_start(self.get_true_time());
         let cursor =
             self.traffic.cursors.get_mut(&(client, shard)).expect("a subscription has a cursor");
         // A subscription from `Earliest` starts at the horizon without an error.
@@ -84,8 +85,16 @@ impl Simulation {
             };
             let first_offset =
                 self.profile.short_audit_horizon.map_or(OutputOffset(0), |_| output.offset);
-            let expected =
-                cursor.next_offsets.insert(workload, output.offset + 1).unwrap_or(first_offset);
+            let next_offset = cursor.next_offsets.insert(workload, output.offset + 1);
+            let history = &mut self.history.workloads[workload];
+            // An output that the subscription has omitted is expired, and so is its input.
+            if next_offset.is_none()
+                && let Some((_, (input_offset, _))) =
+                    history.outputs.range(..output.offset).next_back()
+            {
+                history.trims.push((*input_offset + 1, horizon_start));
+            }
+            let expected = next_offset.unwrap_or(first_offset);
             ensure!(
                 output.offset == expected,
                 Outputs,

@@ -2,16 +2,11 @@
 
 use std::time::Duration;
 
-use tailfold_client::core::Recipient;
-use tailfold_protocol::{
-    AppId, NodeId, Role,
-    message::{Request, Response},
-    shard::{ShardRequest, ShardResponse},
-};
+use tailfold_protocol::{NodeId, Role};
 
 use crate::{
     check::{Check, Violation},
-    simulation::{MAX_STALL, OBSERVER, Simulation},
+    simulation::Simulation,
 };
 
 /// Enough for a rejoin or a redemption that does not depend on the failed node.
@@ -30,33 +25,11 @@ impl Simulation {
         if is_deployed && self.has_confirmed_majorities(failed_node)?
             && let Err(violation) = self.require_progress()
             // A peer can prove meanwhile that a replica has an old image.
-            && (violation.check != Check::Liveness
-                || self.has_confirmed_majorities(failed_node)? && !self.waits_for_first_deployment()?)
+            && (violation.check != Check::Liveness || self.has_confirmed_majorities(failed_node)?)
         {
             return Err(violation);
         }
         self.start_node(failed_node)
-    }
-
-    /// Returns whether the metadata group is down while a shard lacks an application. An append for
-    /// that application delays the later ones of its session.
-    fn waits_for_first_deployment(&mut self) -> Result<bool, Violation> {
-        if self.fetch_cluster_map()?.is_some() {
-            return Ok(false);
-        }
-        let (client, _) = self.world.access_client(OBSERVER).expect("the observer runs");
-        let map = client.get_cluster_map().clone();
-        for shard in map.list_shards() {
-            for app in (0..map.applications.len() as u32).map(AppId) {
-                let request = Request::Shard(ShardRequest::ListDeployments { app, after: None });
-                let result = self.send_request(Recipient::Leader(shard), request, MAX_STALL)?;
-                if matches!(result, Ok(Response::Shard(ShardResponse::Deployments(all))) if all.is_empty())
-                {
-                    return Ok(true);
-                }
-            }
-        }
-        Ok(false)
     }
 
     /// Returns whether most voters of each membership that a shard replica reports are confirmed

@@ -88,11 +88,14 @@ impl Simulation {
         let have_received = |simulation: &Self| {
             let mut workloads = simulation.history.workloads.iter().enumerate();
             workloads.all(|(workload, history)| {
-                simulation.traffic.has_delivered(workload, history.tails.output)
+                history.tails.output.0 == 0
+                    || simulation.traffic.has_delivered(workload, history.tails.output)
             })
         };
         // Outputs that were trimmed never arrive.
-        self.run_until(MAX_STALL, have_received).map(drop)
+        let is_complete = self.run_until(MAX_STALL, have_received)? || self.traffic.skip_count > 0;
+        ensure!(is_complete, Liveness, "a subscriber lacks an output after {MAX_STALL:?}");
+        Ok(())
     }
 
     pub fn fetch_cluster_map(&mut self) -> Result<Option<ClusterMap>, Violation> {
