@@ -22,7 +22,9 @@ would end later pauses of single keys in the intact shards.
 
 **Cost.** After a recovery of the metadata group, releases wait until every shard has a leader.
 
-**What remains.** Before format version 4 is active, the list cannot be stored. Expected failure:
+**What remains.** Before format version 4 is active, the list cannot be stored. No complete fix exists there: version 3
+stays active only while a node runs release 0.3, which can lead the metadata group and accepts the release, or lead a shard and sends no
+report. A leader of this release could ask each shard before every release, which would protect some mixed clusters. That was not built. Expected failure:
 `a_release_reuses_no_lost_id_before_version_4`.
 
 **Tests.** `crates/cli/tests/cluster/interface/lost_changes.rs`.

@@ -16,9 +16,16 @@ milliseconds of the first acknowledgement, still finds some.
 | Option | Verdict |
 |---|---|
 | A majority suffices for the first election | With A and B running the group and C never started, a reinstalled B and C would elect a second leader |
-| Four of five suffice | Safe only while none of the four has voted, so it misses the window that matters |
+| All nodes but one suffice | Built. With three replicas it lost a committed entry after one reinstallation, and with five after two |
 | A node confirms its other replicas once one group has elected | A node that was reinstalled between two groups' elections would vote with an empty log |
 | Acknowledge nothing until every group has elected | The same failure would then stop all shards instead of some |
 
-**Tests.** `every_group_survives_a_failure_soon_after_the_last_node_has_started`, and the expected failure
+**No fix exists for three replicas.** Suppose that B and C can start the group while A is dead from before its first message, and
+acknowledge an input. Then B is installed again, C is cut off, and A starts. A and B are now in the state in which B and C were, so they
+start a second history, although only one disk was lost. Five replicas could start with four, if no input committed until four had stored
+that the first election is committed. Every later leader would have to know whether that has happened, and a restore relies on a first
+election with every node. That was not built.
+
+**Tests.** `crates/consensus/tests/protocol/first_elections.rs` shows the states that the running replicas cannot tell apart. Also
+`every_group_survives_a_failure_soon_after_the_last_node_has_started`, and the expected failure
 `every_group_survives_a_failure_during_its_first_election`.
