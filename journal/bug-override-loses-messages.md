@@ -1,26 +1,39 @@
-# An override loses and repeats messages of intact shards
+# An override lost and repeated messages of intact shards
 
 **Found by** a model's reading of the runbook, and then shown by its script on release 0.3.0.
 
-**How it shows.** An override rewinds two of four shards, and the producer resends its inputs. Of 40 messages, 10 never
-arrive and 8 arrive twice.
+**How it showed.** An override rewinds two of four shards, and the producer resends its inputs. Of 40 messages, 10 never
+arrived and 8 arrived twice.
 
-**Cause.** A sender removes a message once the receiver's majority has saved it, so a rewound receiver cannot get it again.
-A rewound sender folds the resent input as a new one, and the intact receiver already has the message of the lost input.
+**Cause.** A sender removed a message once the receiver's majority had saved it, so a rewound receiver could not get it again.
+A rewound sender folds the resent input as a new one, and the intact receiver already had the message of the lost input.
 
-**It is open.** These designs were examined, and none was built.
+**Fix**, from format version 4. A delivery names the sender's previous message, which the receiver compares with its last.
 
-| Design | Why not |
+- If the receiver's is earlier, it was rewound. It saves nothing, and the sender continues from its receipt with the
+  delivered messages that it now keeps. A rewind in the cluster map makes idle channels ask for a receipt.
+- If the receiver's is later, the sender was rewound. The receiver keeps a fingerprint of each recent message, and does not
+  save a skipped one again when a message has the same sender, input offset, index, key and data.
+
+An earlier analysis rejected the second rule, because a new input can take the lost offset and send equal data. But the
+receiver then holds exactly the message that the sender's surviving history has sent, with the right cause. What is missing
+is the message of the lost input, which the operator agreed to lose. If that input is resent too, it has another offset, and its
+message is saved.
+
+**Cost.** A node that holds every shard keeps up to 16 MiB of messages and 8 MiB of fingerprints in memory and in its
+checkpoints, until the audit horizon. Each replica hashes each received message.
+
+**What remains.**
+
+| Case | Why |
 |---|---|
-| Rewind every shard to one time, as a restore does | It is consistent, and deletes acknowledged inputs of shards that kept their majority |
-| Drop a message whose sender, offset and data equal an earlier one's | A resent input has a new timestamp and can have another offset, so its message can differ. A new input can take the lost offset and send equal data, and that message would be lost |
-| Keep a message until every replica of the receiver has it | The survivor can be down for any time. The outbox then grows without a bound, or one dead node stops every sender |
-| Replay the intact senders from the time of the rewind | It restores the lost messages, but not in their order relative to later ones, and only within the audit horizon. It needs a second delivery path through the agents, which remains untried |
+| The survivor lags by more than its senders keep. They log an error and continue | The survivor can be down for any time, so keeping every message needs unbounded space, or one dead node stops every sender. Replaying the senders would reach back to the audit horizon. It needs a second delivery path through the agents, and is untried |
+| A repeated input sends other data, such as its new timestamp | No fix exists. The receiver has processed a message that the sender's history lacks. Saving the new one repeats it, and dropping it leaves the receiver without a message that was sent |
+| A repeated input has another offset, because other inputs came first. That includes a repeated message, which its receiver forwards | Matching on the data alone would break the sender's order and the stored cause, and would drop an equal message of any later input |
+| The messages precede format version 4 | Its predecessors cannot store either history |
 
-**No design removes the repetition.** After the override, the receiver holds a message whose input no shard has. The next
-input of its sender is either that one, resent, or a new one with the same data. Its idempotency key was lost with it, and
-a message carries none, so the cluster is in the same state in both cases. One needs a second message and the other none.
-A message that carried the key would help only producers that use keys, and only messages that a producer's input caused
-directly.
+Rewinding every shard to one time would be consistent, and would delete acknowledged inputs of shards that kept their majority.
 
-**Test.** Expected failure: `tests/known-issues/loss-override-loses-messages.py`.
+**Tests.** `messages_to_and_from_a_rewound_shard_are_saved_once` with processes, and those in
+`crates/shard-state/src/tests/effects.rs`. Two of these are expected failures: `a_receiver_that_is_rewound_far_gets_every_message`
+and `an_input_that_is_resent_at_another_offset_sends_its_message_once`.

@@ -52,6 +52,10 @@ pub struct Delivery {
     /// The id of the last of `messages`.
     pub last_id: MessageId,
     pub messages: MessageBatch,
+    /// The sender's message before `messages`, or the default if there is none. A shard that has saved
+    /// only earlier ones was rewound, and saves nothing.
+    #[serde(default, with = "crate::version::optional_since_v4")]
+    pub previous_id: Option<MessageId>,
 }
 
 /// The result of a [`Delivery`].

@@ -215,12 +215,7 @@ impl ShardState {
                         receipt,
                     ));
                 }
-                Command::RemoveMessages { receipts, .. } => {
-                    let chunks = &mut self.workloads.effect_rows.messages;
-                    for (channel, last_id) in receipts {
-                        self.channels.outbox.remove_messages(chunks, channel, last_id);
-                    }
-                }
+                Command::RemoveMessages { receipts, .. } => self.apply_receipts(receipts),
                 Command::SetDirectory { directory, .. } => {
                     let chunks = &mut self.workloads.effect_rows.messages;
                     self.channels.outbox.set_directory(chunks, directory, self.time);
@@ -243,6 +238,7 @@ impl ShardState {
             }
         }
         if self.active_version >= FormatVersion::V2 {
+            self.trim_delivered_messages();
             store.set_changed_auxiliary_count(self.workloads.effect_rows.count_changes());
             let trim_time = self.compute_trim_time();
             self.output_times.record_tail(

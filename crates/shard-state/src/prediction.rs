@@ -244,6 +244,7 @@ impl SpeculativeInputs {
             (delivery.channel, state.channels.list_new_messages(delivery));
         // The refusal of a new workload ends a delivery.
         self.delivery_times.insert(channel, timestamp) <= Some(state.time)
+            && !state.channels.follows_rewind(delivery)
             && messages.all(|message| {
                 state.find_workload(channel.receiver, message.key).is_some_and(|index| {
                     self.predict_input(

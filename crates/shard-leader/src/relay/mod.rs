@@ -2,6 +2,9 @@
 //!
 //! A channel has one delivery in flight, which starts after its last receipt. A delivery therefore
 //! never skips a message, whichever earlier ones were lost, repeated or sent by another leader.
+//!
+//! A receipt that precedes an earlier one shows that an override has rewound the receiver. The channel
+//! then continues from it, with the delivered messages that the shard has kept.
 
 mod connections;
 mod receivers;
@@ -10,11 +13,12 @@ mod status;
 use std::{collections::BTreeMap, time::Duration};
 
 use tailfold_protocol::{
-    AppId, ConnectionId, Error, MonotonicTime, RequestId, Timestamp,
+    AppId, ConnectionId, Error, GroupId, MonotonicTime, RequestId, Timestamp,
     message::{Message, Request, Response},
     relay::{Delivery, InboundChannel, MessageBatch, MessageId},
     shard::{ShardRequest, ShardResponse},
     time::select_earliest,
+    version::FormatVersion,
 };
 use tailfold_service::Context;
 use tailfold_shard_state::{Command, Destination, OutboundChannel, ShardState};
@@ -49,10 +53,21 @@ struct ChannelProgress {
     /// The last message that has a receipt, committed or not.
     delivered_id: MessageId,
     is_in_flight: bool,
+    /// When the last delivery that got a receipt was sent.
+    confirmed_at: Option<MonotonicTime>,
     retry_at: MonotonicTime,
     failure_count: u32,
     timeout_count: u32,
     last_error: Option<Error>,
+}
+
+impl ChannelProgress {
+    /// Starts after the last committed receipt.
+    fn new(state: &ShardState, key: OutboundChannel) -> Self {
+        let history = state.channels.delivered.sent.find_channel(key);
+        let delivered_id = history.map(|history| history.messages.last_id).unwrap_or_default();
+        Self { delivered_id, ..Self::default() }
+    }
 }
 
 #[derive(Default)]
@@ -71,6 +86,11 @@ pub struct Relay {
     /// The shard time at the last pass over the channels, and when the next is due without an entry.
     scanned_time: Timestamp,
     next_scan_at: Option<MonotonicTime>,
+    /// The rewinds in the cluster map of this version.
+    map_version: u64,
+    recoveries: BTreeMap<GroupId, Timestamp>,
+    /// The channels whose receiver can have lost delivered messages, and when the map showed that.
+    rewound_channels: BTreeMap<OutboundChannel, MonotonicTime>,
 }
 
 impl Relay {
@@ -86,6 +106,7 @@ impl Relay {
     ) -> Option<MonotonicTime> {
         let now = context.now.monotonic;
         self.receivers.expire_reports(now);
+        self.detect_rewinds(context, state);
         if self.scanned_time != state.time || self.next_scan_at.is_some_and(|time| time <= now) {
             self.scanned_time = state.time;
             self.expire_attempts(context);
@@ -106,6 +127,21 @@ impl Relay {
         )
     }
 
+    /// Makes each channel to a rewound shard request a receipt, also if it has no new message.
+    fn detect_rewinds(&mut self, context: &Context<'_>, state: &ShardState) {
+        let (map, now) = (context.cluster_map, context.now.monotonic);
+        if std::mem::replace(&mut self.map_version, map.version) == map.version {
+            return;
+        }
+        let previous = std::mem::replace(&mut self.recoveries, map.recoveries.clone());
+        for key in state.channels.delivered.sent.list_keys().chain(self.channels.keys().copied()) {
+            if map.recoveries.get(&key.target) != previous.get(&key.target) {
+                self.rewound_channels.insert(key, now);
+                self.next_scan_at = Some(now);
+            }
+        }
+    }
+
     /// Returns the earliest time at which a channel retries or probes.
     fn start_deliveries(
         &mut self,
@@ -117,7 +153,8 @@ impl Relay {
         self.deliverable_counts.clear();
         for (destination, channel) in state.channels.outbox.list_channels() {
             let &Destination::Channel(key) = destination else { continue };
-            let progress = self.channels.entry(key).or_default();
+            let progress =
+                self.channels.entry(key).or_insert_with(|| ChannelProgress::new(state, key));
             if progress.last_error.is_none() {
                 *self.deliverable_counts.entry(key.sender).or_default() += channel.message_count;
             }
@@ -125,6 +162,17 @@ impl Relay {
                 due_times.insert(key, now);
             }
         }
+        self.rewound_channels.retain(|&key, detected_at| {
+            let progress =
+                self.channels.entry(key).or_insert_with(|| ChannelProgress::new(state, key));
+            let history = state.channels.delivered.sent.find_channel(key);
+            let has_lost_messages = history.is_some_and(|history| {
+                history.messages.message_count > 0
+                    && history.messages.last_id > progress.delivered_id
+            });
+            has_lost_messages || progress.confirmed_at < Some(*detected_at)
+        });
+        due_times.extend(self.rewound_channels.keys().map(|key| (*key, now)));
         for (key, due_at) in due_times {
             let progress = self.channels.entry(key).or_default();
             let due_at = due_at.max(progress.retry_at);
@@ -224,7 +272,15 @@ impl Relay {
             }
             self.receipts.insert(attempt.channel, receipt.last_id);
             self.receipt_time = self.receipt_time.max(receipt.shard_time);
+        } else if receipt.last_id < progress.delivered_id
+            && context.cluster_map.active_version >= FormatVersion::V4
+        {
+            let (group, target) = (context.group, attempt.channel.target);
+            tracing::warn!(%group, %target, "repeating the messages that a rewound shard has lost");
+            progress.delivered_id = receipt.last_id;
+            self.rewound_channels.insert(attempt.channel, attempt.started_at);
         }
+        progress.confirmed_at = Some(attempt.started_at);
         (progress.is_in_flight, self.next_scan_at) = (false, Some(now));
         if let Some(refusal) = receipt.refusal {
             self.record_failure(now, &attempt, refusal.into());
@@ -257,11 +313,14 @@ fn build_delivery(
     delivered_id: MessageId,
 ) -> Delivery {
     let (mut messages, mut last_id) = (MessageBatch(Vec::with_capacity(1 << 10)), delivered_id);
-    let (channel, chunks) =
-        (state.channels.outbox.find_channel(key), &state.workloads.effect_rows.messages);
-    for message in
-        channel.into_iter().flat_map(|channel| channel.list_messages_after(chunks, delivered_id))
+    if let Some(history) = state.channels.delivered.sent.find_channel(key)
+        && history.discarded_id > delivered_id
     {
+        let (group, target, last_sent_at) =
+            (context.group, key.target, history.discarded_id.sent_at);
+        tracing::error!(%group, %target, %last_sent_at, "a rewound shard has lost messages that their sender no longer has");
+    }
+    for message in state.list_sent_messages(key, delivered_id) {
         messages.push(&message);
         last_id = message.id;
         if messages.get_size_bytes() >= DELIVERY_BYTES {
@@ -270,5 +329,5 @@ fn build_delivery(
     }
     let channel =
         InboundChannel { source: context.group, sender: key.sender, receiver: key.receiver };
-    Delivery { channel, last_id, messages }
+    Delivery { channel, last_id, messages, previous_id: state.find_previous_id(key, delivered_id) }
 }

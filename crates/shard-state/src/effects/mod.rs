@@ -7,7 +7,9 @@
 //! - A message stays in the outbox until an entry records that the receiving shard has saved it.
 //! - An entry that saves a message, or records its receipt, is stamped later than its cause.
 
+mod history;
 mod outbox;
+mod rewinds;
 mod row_table;
 mod timers;
 
@@ -22,6 +24,7 @@ use tailfold_protocol::{
     relay::{Delivery, DeliveryReceipt, GuestMessage, InboundChannel, MessageId, ReceiverLoad},
     step::Step,
     timer::{NextTimer, TimerSummary},
+    version::FormatVersion,
 };
 use tailfold_storage::{FIRST_AUXILIARY_ROW, GroupStore};
 
@@ -29,6 +32,7 @@ pub use self::outbox::{Channel, Destination, Directory, OutboundChannel};
 pub use self::timers::WorkloadTimers;
 use self::{
     outbox::{MessageChunk, Outbox},
+    rewinds::{DeliveredMessages, find_predecessor},
     row_table::RowTable,
     timers::{Timer, TimerTable},
 };
@@ -43,6 +47,8 @@ pub struct Channels {
     pub outbox: Outbox,
     /// The last saved message of each channel into this shard. It never expires.
     inbound: BTreeMap<InboundChannel, MessageId>,
+    #[serde(default, with = "tailfold_protocol::version::since_v4")]
+    pub delivered: DeliveredMessages,
 }
 
 impl Channels {
@@ -57,6 +63,14 @@ impl Channels {
     ) -> impl Iterator<Item = GuestMessage<'a>> + use<'a> {
         let last_id = self.get_last_saved(delivery.channel);
         delivery.messages.iter().flatten().skip_while(move |message| message.id <= last_id)
+    }
+
+    /// Returns whether a rewind can keep the shard from saving a new message of `delivery`.
+    pub(crate) fn follows_rewind(&self, delivery: &Delivery) -> bool {
+        let last_id = self.get_last_saved(delivery.channel);
+        find_predecessor(delivery, last_id) != last_id
+            || (self.list_new_messages(delivery))
+                .any(|message| self.delivered.is_orphan(delivery.channel, &message))
     }
 }
 
@@ -202,23 +216,86 @@ impl ShardState {
         }
     }
 
-    /// Saves the messages that are new, up to the first whose workload cannot be created.
+    /// Returns the messages of `key` after `id`, including the delivered ones that the shard still has.
+    pub fn list_sent_messages(
+        &self,
+        key: OutboundChannel,
+        id: MessageId,
+    ) -> impl Iterator<Item = GuestMessage<'_>> {
+        let delivered = self.channels.delivered.sent.find_channel(key);
+        (delivered.map(|history| &history.messages).into_iter())
+            .chain(self.channels.outbox.find_channel(key))
+            .flat_map(move |channel| {
+                channel.list_messages_after(&self.workloads.effect_rows.messages, id)
+            })
+    }
+
+    /// Returns the [`Delivery::previous_id`] of the messages of `key` after `id`. If the shard has discarded
+    /// some of them, it is `id`, so that the receiver continues without those.
+    pub fn find_previous_id(&self, key: OutboundChannel, id: MessageId) -> Option<MessageId> {
+        let chunks = &self.workloads.effect_rows.messages;
+        let find_delivered = || {
+            let history = self.channels.delivered.sent.find_channel(key)?;
+            history.messages.find_last_id_through(chunks, id).or(Some(history.discarded_id.min(id)))
+        };
+        (self.active_version >= FormatVersion::V4).then(|| {
+            let pending = self.channels.outbox.find_channel(key);
+            (pending.and_then(|channel| channel.find_last_id_through(chunks, id)))
+                .or_else(find_delivered)
+                .unwrap_or_default()
+        })
+    }
+
+    pub(super) fn apply_receipts(&mut self, receipts: BTreeMap<OutboundChannel, MessageId>) {
+        let chunks = &mut self.workloads.effect_rows.messages;
+        for (key, last_id) in receipts {
+            let removed = self.channels.outbox.remove_messages(chunks, key, last_id);
+            if self.active_version >= FormatVersion::V4 {
+                for message in removed.iter().flatten() {
+                    self.channels.delivered.sent.push_message(chunks, key, &message);
+                }
+            }
+        }
+    }
+
+    pub(super) fn trim_delivered_messages(&mut self) {
+        let chunks = &mut self.workloads.effect_rows.messages;
+        let shard_count = self.channels.outbox.get_directory().shard_count;
+        self.channels.delivered.trim_messages(chunks, self.horizon_start, shard_count);
+    }
+
+    /// Saves the messages that are new, up to the first whose workload cannot be created. Saves none if
+    /// the shard lacks an earlier one.
     pub(super) fn apply_delivery(
         &mut self,
         delivery: &Delivery,
         store: &mut GroupStore,
         observer: &mut impl ApplyObserver,
     ) -> DeliveryReceipt {
-        let (mut last_id, mut refusal) = (self.channels.get_last_saved(delivery.channel), None);
-        for message in self.channels.list_new_messages(delivery) {
+        let channel = delivery.channel;
+        let (mut last_id, mut refusal) = (self.channels.get_last_saved(channel), None);
+        let predecessor_id = find_predecessor(delivery, last_id);
+        let has_gap = predecessor_id > last_id;
+        if predecessor_id < last_id && delivery.last_id > last_id {
+            let chunks = &self.workloads.effect_rows.messages;
+            self.channels.delivered.add_orphans(chunks, channel, predecessor_id);
+        }
+        for message in self.channels.list_new_messages(delivery).take_while(|_| !has_gap) {
             assert!(message.id > last_id, "message {:?} follows {last_id:?}", message.id);
-            match self.find_or_create_workload(delivery.channel.receiver, message.key) {
-                Ok(index) => self.save_input(index, (message.cause, message.data), store, observer),
+            match self.find_or_create_workload(channel.receiver, message.key) {
+                Ok(_) if self.channels.delivered.is_orphan(channel, &message) => {}
+                Ok(index) => {
+                    self.save_input(index, (message.cause, message.data), store, observer);
+                }
                 Err(cause) => {
                     refusal = Some(cause);
                     break;
                 }
-            };
+            }
+            if self.active_version >= FormatVersion::V4 {
+                let chunks = &mut self.workloads.effect_rows.messages;
+                self.channels.delivered.record_received_message(chunks, channel, &message);
+            }
             last_id = message.id;
         }
         self.channels.inbound.insert(delivery.channel, last_id);

@@ -91,6 +91,75 @@ impl Channel {
             .map(|message| message.expect("the outbox encoded the message"))
             .skip_while(move |message| message.id <= id)
     }
+
+    /// Returns the highest id of a message that does not exceed `id`.
+    pub(super) fn find_last_id_through(
+        &self,
+        chunks: &RowTable<MessageChunk>,
+        id: MessageId,
+    ) -> Option<MessageId> {
+        let index = self.chunk_rows.partition_point(|row| chunks[*row].last_id <= id);
+        let previous_id = index.checked_sub(1).map(|index| chunks[self.chunk_rows[index]].last_id);
+        let chunk = self.chunk_rows.get(index).map(|row| &chunks[*row]);
+        let messages = chunk.into_iter().flat_map(|chunk| chunk.messages.iter().flatten());
+        messages.map(|message| message.id).take_while(|other| *other <= id).last().or(previous_id)
+    }
+
+    /// Returns the last id of the first chunk. The channel must have a message.
+    pub(super) fn get_first_chunk_end(&self, chunks: &RowTable<MessageChunk>) -> MessageId {
+        chunks[self.chunk_rows[0]].last_id
+    }
+
+    /// Returns the size of `message`.
+    pub(super) fn push_message(
+        &mut self,
+        chunks: &mut RowTable<MessageChunk>,
+        message: &GuestMessage<'_>,
+    ) -> usize {
+        assert!(message.id > self.last_id, "message {:?} precedes its channel's last", message.id);
+        let is_full = |chunk: &MessageChunk| chunk.messages.get_size_bytes() >= CHUNK_BYTES;
+        if self.chunk_rows.back().is_none_or(|row| is_full(&chunks[*row])) {
+            self.chunk_rows.push_back(chunks.insert(MessageChunk {
+                last_id: message.id,
+                messages: MessageBatch(Vec::with_capacity(CHUNK_BYTES / 4)),
+            }));
+        }
+        let chunk = chunks.get_mut(*self.chunk_rows.back().expect("a chunk has room"));
+        let previous_bytes = chunk.messages.get_size_bytes();
+        chunk.messages.push(message);
+        if is_full(chunk) {
+            chunk.messages.0.shrink_to_fit();
+        }
+        (chunk.last_id, self.last_id) = (message.id, message.id);
+        self.message_count += 1;
+        chunk.messages.get_size_bytes() - previous_bytes
+    }
+
+    /// Removes and returns the messages up to and including `last_id`.
+    pub(super) fn take_through(
+        &mut self,
+        chunks: &mut RowTable<MessageChunk>,
+        last_id: MessageId,
+    ) -> MessageBatch {
+        let mut removed = Vec::new();
+        while let Some(&row) = self.chunk_rows.front() {
+            let MessageBatch(bytes) = &mut chunks.get_mut(row).messages;
+            let (mut remainder, mut removed_bytes) = (bytes.as_slice(), 0);
+            while decode_prefix::<GuestMessage<'_>>(&mut remainder)
+                .is_ok_and(|message| message.id <= last_id)
+            {
+                removed_bytes = bytes.len() - remainder.len();
+                self.message_count -= 1;
+            }
+            removed.extend(bytes.drain(..removed_bytes));
+            if !bytes.is_empty() {
+                break;
+            }
+            chunks.remove(row);
+            self.chunk_rows.pop_front();
+        }
+        MessageBatch(removed)
+    }
 }
 
 #[derive(Debug, Default, Serialize, Deserialize)]
@@ -143,54 +212,26 @@ impl Outbox {
         if channel.last_id.sent_at == message.id.sent_at {
             message.id.index = channel.last_id.index + 1;
         }
-        assert!(
-            message.id > channel.last_id,
-            "message {:?} precedes its channel's last",
-            message.id
-        );
-        let is_full = |row: &u32| chunks[*row].messages.get_size_bytes() >= CHUNK_BYTES;
-        if channel.chunk_rows.back().is_none_or(is_full) {
-            channel.chunk_rows.push_back(chunks.insert(MessageChunk {
-                last_id: message.id,
-                messages: MessageBatch(Vec::with_capacity(CHUNK_BYTES / 4)),
-            }));
-        }
-        let chunk = chunks.get_mut(*channel.chunk_rows.back().expect("a chunk has room"));
-        let previous_bytes = chunk.messages.get_size_bytes();
-        chunk.messages.push(&message);
-        (chunk.last_id, channel.last_id) = (message.id, message.id);
-        channel.message_count += 1;
-        *self.bytes_by_sender.entry(sender).or_default() +=
-            chunk.messages.get_size_bytes() - previous_bytes;
+        *self.bytes_by_sender.entry(sender).or_default() += channel.push_message(chunks, &message);
     }
 
-    /// Removes the messages of `key` up to and including `last_id`.
-    pub fn remove_messages(
+    /// Removes and returns the messages of `key` up to and including `last_id`.
+    pub(super) fn remove_messages(
         &mut self,
         chunks: &mut RowTable<MessageChunk>,
         key: OutboundChannel,
         last_id: MessageId,
-    ) {
-        let Some(channel) = self.channels.get_mut(&Destination::Channel(key)) else { return };
-        while let Some(&row) = channel.chunk_rows.front() {
-            let MessageBatch(bytes) = &mut chunks.get_mut(row).messages;
-            let (mut remainder, mut removed_bytes) = (bytes.as_slice(), 0);
-            while decode_prefix::<GuestMessage<'_>>(&mut remainder)
-                .is_ok_and(|message| message.id <= last_id)
-            {
-                removed_bytes = bytes.len() - remainder.len();
-                channel.message_count -= 1;
-            }
-            bytes.drain(..removed_bytes);
-            *self.bytes_by_sender.entry(key.sender).or_default() -= removed_bytes;
-            if !bytes.is_empty() {
-                return;
-            }
-            chunks.remove(row);
-            channel.chunk_rows.pop_front();
+    ) -> MessageBatch {
+        let Some(channel) = self.channels.get_mut(&Destination::Channel(key)) else {
+            return MessageBatch::default();
+        };
+        let removed = channel.take_through(chunks, last_id);
+        *self.bytes_by_sender.entry(key.sender).or_default() -= removed.get_size_bytes();
+        if channel.chunk_rows.is_empty() {
+            assert_eq!(channel.message_count, 0, "{key:?} has messages and no chunk");
+            self.channels.remove(&Destination::Channel(key));
         }
-        assert_eq!(channel.message_count, 0, "{key:?} has messages and no chunk");
-        self.channels.remove(&Destination::Channel(key));
+        removed
     }
 
     /// Also routes the messages that waited for an application of `directory`.

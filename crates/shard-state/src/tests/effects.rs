@@ -25,6 +25,29 @@ impl TestShard {
         });
     }
 
+    /// Delivers the messages after `id` to `receiver`, commits its receipt, and returns that.
+    fn relay_messages(&mut self, receiver: &mut Self, id: MessageId) -> MessageId {
+        let key = OutboundChannel { sender: APP, receiver: APP, target: GroupId(0) };
+        let channel = InboundChannel { source: GroupId(0), sender: APP, receiver: APP };
+        let (mut messages, mut last_id) = (MessageBatch::default(), id);
+        for message in self.state.list_sent_messages(key, id) {
+            messages.push(&message);
+            last_id = message.id;
+        }
+        let previous_id = self.state.find_previous_id(key, id);
+        let delivery = Delivery { channel, last_id, messages, previous_id };
+        receiver.apply_command(Command::DeliverMessages(delivery));
+        let last_id = receiver.state.channels.get_last_saved(channel);
+        let receipts = [(key, last_id)].into();
+        self.apply_command(Command::RemoveMessages { receipts, receipt_time: self.clock });
+        [self, receiver].into_iter().for_each(Self::restart_from_checkpoint);
+        last_id
+    }
+
+    fn list_message_data(&self) -> Vec<u8> {
+        self.list_caused_inputs().into_iter().flat_map(|(_, data)| data).collect()
+    }
+
     fn build_delivery(&self) -> Delivery {
         let (_, channel) = self.state.channels.outbox.list_channels().next().unwrap();
         let (chunks, mut messages) =
@@ -36,6 +59,7 @@ impl TestShard {
             channel: InboundChannel { source: GroupId(0), sender: APP, receiver: APP },
             last_id: channel.last_id,
             messages,
+            previous_id: None,
         }
     }
 
@@ -124,6 +148,82 @@ fn the_messages_of_a_rewound_sender_are_not_taken_for_duplicates() {
         receiver.apply_command(Command::DeliverMessages(sender.build_delivery()));
     }
     assert_eq!(receiver.list_caused_inputs().len(), 2);
+}
+
+#[test]
+fn a_rewound_receiver_saves_its_lost_messages_before_later_ones() {
+    let [mut sender, mut receiver, mut rewound] = [(); 3].map(|()| TestShard::new());
+    sender.install_directory();
+    sender.commit_effects(&[build_message(b"a")]);
+    let first_id = sender.relay_messages(&mut receiver, MessageId::default());
+    sender.relay_messages(&mut rewound, MessageId::default());
+    sender.commit_effects(&[build_message(b"b"), build_message(b"c")]);
+    let lost_id = sender.relay_messages(&mut receiver, first_id);
+    sender.commit_effects(&[build_message(b"d")]);
+
+    assert_eq!(sender.relay_messages(&mut rewound, lost_id), first_id);
+    sender.relay_messages(&mut rewound, first_id);
+    assert_eq!(rewound.list_message_data(), b"abcd");
+}
+
+#[test]
+fn a_receiver_saves_only_the_new_messages_of_a_rewound_sender() {
+    let mut receiver = TestShard::new();
+    for (delay, history) in [(0, "ab"), (1, "axb"), (2, "abb")] {
+        let (mut sender, mut id) = (TestShard::new(), MessageId::default());
+        sender.install_directory();
+        sender.clock = sender.clock.saturating_add(Duration::from_secs(delay));
+        for data in history.as_bytes().chunks(1) {
+            sender.commit_effects(&[build_message(data)]);
+            id = sender.relay_messages(&mut receiver, id);
+        }
+    }
+    assert_eq!(receiver.list_message_data(), b"abxb");
+}
+
+#[test]
+fn delivered_messages_expire_at_the_horizon() {
+    let mut shard = TestShard::new();
+    shard.install_directory();
+    shard.commit_effects(&[build_message(b"a")]);
+    shard.relay_messages(&mut TestShard::new(), MessageId::default());
+    assert_ne!(shard.state.channels.delivered.get_size_bytes(), 0);
+    shard.clock = shard.clock.saturating_add(shard.state.retention.audit_horizon + HOUR);
+    shard.apply_command(Command::AdvanceTime);
+    assert_eq!(shard.state.channels.delivered.get_size_bytes(), 0);
+}
+
+/// A known issue: the sender keeps a bounded size of delivered messages.
+#[test]
+#[should_panic(expected = "the rewound receiver lacks messages")]
+fn a_receiver_that_is_rewound_far_gets_every_message() {
+    let [mut sender, mut receiver, mut rewound] = [(); 3].map(|()| TestShard::new());
+    sender.install_directory();
+    let (data, mut id) = (vec![0; 512 << 10], MessageId::default());
+    for _ in 0..33 {
+        sender.commit_effects(&[build_message(&data)]);
+        id = sender.relay_messages(&mut receiver, id);
+    }
+    sender.relay_messages(&mut rewound, MessageId::default());
+    let counts = [rewound, receiver].map(|shard| shard.state.counters.input_count);
+    assert_eq!(counts[0], counts[1], "the rewound receiver lacks messages");
+}
+
+/// A known issue: a message that differs from the lost input's is a new one for its receiver.
+#[test]
+#[should_panic(expected = "the message was saved twice")]
+fn an_input_that_is_resent_at_another_offset_sends_its_message_once() {
+    let mut receiver = TestShard::new();
+    for (delay, history) in [(0, "a"), (1, "xa")] {
+        let mut sender = TestShard::new();
+        sender.install_directory();
+        sender.clock = sender.clock.saturating_add(Duration::from_secs(delay));
+        for data in history.as_bytes().chunks(1) {
+            sender.commit_effects(&[build_message(data)]);
+        }
+        sender.relay_messages(&mut receiver, MessageId::default());
+    }
+    assert_eq!(receiver.list_message_data(), b"ax", "the message was saved twice");
 }
 
 #[test]

@@ -1,6 +1,7 @@
 //! What clients observe after the cluster has lost committed history.
 
 mod lost_majorities;
+mod messages;
 
 use std::{fs, path::PathBuf, time::Duration};
 
