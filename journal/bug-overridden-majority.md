@@ -13,7 +13,7 @@ effect on a shard.
 - A leader whose map records a later override of its group steps down, and campaigns no more. `status` names the cause.
   If the survivor's disk is lost, another `force-sole-voter` continues from these replicas.
 - At the notice, a shard's replica stops and applies its whole log. It is deleted only if its last input precedes the
-  time of the override in the map. Otherwise it stays, `status` reports a fork, and `inspect --inputs` exports it.
+  time of the [override that abandoned it](bug-second-override-deletes-fork.md). Otherwise it stays, `status` reports a fork, and `inspect --inputs` exports it.
 
 **Why the acknowledgement cannot always be prevented.** Take two histories. In the first, A and B stop, and C dies. In the
 second, A and B stop, C is overridden and then dies. A and B start with the same disks in both, and if no other process
@@ -24,7 +24,7 @@ majority, so they serve in the second.
 inputs of that difference. Inputs from before the override are what the operator agreed to lose. The metadata group's
 abandoned changes are deleted as before.
 
-**Cost.** A lost node that returns with its disk rejoins only once the metadata group has recorded the override. If it
-restarts before that, it reports a fork and must be emptied.
+**Cost.** A lost node that returns with its disk first applies its whole log. If it
+restarts during that, it reports a fork and must be emptied.
 
 **Tests.** The two `a_lost_majority_` tests in `crates/cli/tests/cluster/interface/rewinds/lost_majorities.rs`.

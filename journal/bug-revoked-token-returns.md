@@ -10,12 +10,16 @@ dropped its newer map for the recovered one, and accepted the token.
 **Fix.** The recovered map names the version and the tokens from which it continued. A gateway whose previous map was
 later than that version revokes those of the tokens that its map lacked.
 
-**What remains.** A token returns if no running gateway, and no log node that runs during the recovery, received its
-revocation. If no copy of the revocation remains, no fix is possible: the survivors are in the same state as if the token
-had never been revoked, and must accept it in that history. Revoking every token would lock the operator out. A log node
-that starts only after the recovery does have a copy, which is not used. Expected failure:
+A log node does the same with its stored map when it starts after the recovery, and with any earlier map that it is offered. It
+names those tokens to the metadata group once a second, until its map lacks them. It uses only a replicated group's map from
+before the latest override, because any other can lack a token that it never had.
+
+**What remains.** A token returns if every log node that stored its revocation is emptied or stays down, and no gateway that
+received it still runs. No fix is possible: the survivors are in the same state as if the token had never been revoked, and must
+accept it in that history. Revoking every token would lock the operator out. A node's copy is also unused before format version 4,
+after a second override, and if the node restarts between storing the recovered map and the repeated revocation. Expected failure:
 `a_revocation_outlives_every_node_that_received_it`.
 
 **Cost.** Each gateway has one more connection to each log node.
 
-**Test.** `a_gateway_that_missed_the_recovery_revokes_a_token_again` in `crates/cli/tests/cluster/interface/rewinds/lost_majorities.rs`.
+**Tests.** `a_gateway_that_missed_the_recovery_revokes_a_token_again` and its log node form, in `crates/cli/tests/cluster/interface/rewinds/lost_majorities.rs`.

@@ -139,11 +139,20 @@ impl RaftNode {
             held_count = count;
         }
         let index = previous.index + entries.len() as u64;
+        let was_member = self.log.get_latest_membership().has_member(self.voting.replica);
+        let override_count = self.get_override_count();
         if previous.index + held_count < index {
             let new_entries = entries.into_iter().skip(held_count as usize);
             self.log.append_entries(previous.index + held_count, new_entries);
         }
         self.commit_through(commit_index.min(index));
+        if was_member
+            && self.get_override_count() > override_count
+            && !self.log.get_latest_membership().has_member(self.voting.replica)
+        {
+            // The abandoned majority still counts this id, and its leader would replace these entries.
+            return self.retire_id();
+        }
         self.send(leader, RaftBody::AppendResponse { index, rejection_hint: None });
     }
 

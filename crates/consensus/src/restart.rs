@@ -28,6 +28,10 @@ use crate::{
     stop_token::CleanStop,
 };
 
+/// An override advances the term by this much. The next elections of the abandoned majority then write no
+/// entry with the term and index of one of the survivor's.
+const OVERRIDE_TERM_COUNT: u64 = 1000;
+
 /// What a replica recovers at its start.
 pub struct Startup {
     pub node: NodeId,
@@ -292,6 +296,16 @@ impl RaftNode {
         may_join.then_some(self.voting.replica)
     }
 
+    /// Returns the committed membership's version, with the highest override count of which this node
+    /// knows. A leader that the override has abandoned then does not add the replica to its history too.
+    pub fn get_join_version(&self) -> MembershipVersion {
+        let mut override_count = self.get_override_count();
+        if let Some(DataLoss::Erased { removal }) = self.restart.data_loss {
+            override_count = override_count.max(removal.override_count);
+        }
+        MembershipVersion { override_count, ..self.get_membership().version }
+    }
+
     /// A replica that awaits its token's verdict answers a pre-vote as the id that would then vote.
     pub(crate) fn get_sender_id(&self) -> ReplicaId {
         if self.has_stop_token() { self.restart.next_id } else { self.voting.replica }
@@ -313,7 +327,7 @@ impl RaftNode {
                 self.clean_stop.record_heartbeat()
             }
             RaftBody::Heartbeat { .. } if !self.timer.has_lease() => {
-                let (replica, version) = (self.voting.replica, self.get_membership().version);
+                let (replica, version) = (self.voting.replica, self.get_join_version());
                 self.outbox
                     .messages
                     .push((message.from.get_node(), GroupMessage::Join { replica, version }));
@@ -461,7 +475,7 @@ impl RaftNode {
         }
         self.retire_id();
         (self.restart.data_loss, self.conflict, self.restart.is_superseded) = (None, None, false);
-        self.cast_vote(self.voting.term + 1, self.voting.replica);
+        self.cast_vote(self.voting.term + OVERRIDE_TERM_COUNT, self.voting.replica);
         let voters = vec![self.voting.replica];
         self.become_leader(Some(Recovery {
             voters,

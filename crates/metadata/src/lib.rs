@@ -298,6 +298,8 @@ fn authorize_request(
                 Change::RegisterNode { node, .. } if *node == peer => {}
                 Change::SetPlacements(_) | Change::SetDraining { .. } if peer.role == Role::Log => {
                 }
+                // A log node repeats a revocation that an override has lost.
+                Change::RevokeToken { .. } if peer.role == Role::Log && map.override_count > 0 => {}
                 Change::ExpireTokens => {
                     return Err(Error::InvalidRequest("tokens expire without a request".into()));
                 }

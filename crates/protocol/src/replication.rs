@@ -5,7 +5,7 @@ use std::{fmt, time::Duration};
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-use crate::{GroupId, LogIndex, NodeId, Role, Term, Timestamp, version::since_v2};
+use crate::{Digest, GroupId, LogIndex, NodeId, Role, Term, Timestamp, version::since_v2};
 
 /// A member of a Raft group. A node that cannot prove its disk current takes a new incarnation.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -176,9 +176,13 @@ pub enum GroupMessage {
         replica: ReplicaId,
         version: MembershipVersion,
     },
-    /// A leader's reply to a `Join` from a node that should delete its replica.
+    /// To a node that should delete its replica.
     Removed {
         membership: Membership,
+        /// When each epoch of the sender's history started. The first that the recipient lacks is the
+        /// override that abandoned it.
+        #[serde(default, with = "crate::version::optional_since_v4")]
+        epoch_times: Option<Vec<Timestamp>>,
     },
     /// Asks the leader for a seal entry at or after `index`.
     RequestSeal {
@@ -191,6 +195,11 @@ pub enum GroupMessage {
     },
     /// Since version 2.
     Restart(RestartMessage),
+    /// Since version 4. Names tokens whose revocation the sender has and a recovery has lost, for the
+    /// metadata group's leader.
+    RevokeTokens {
+        token_hashes: Vec<Digest>,
+    },
 }
 
 /// A message of the restart rule.

@@ -188,6 +188,11 @@ pub trait Service: Send {
         Timestamp::default()
     }
 
+    /// Returns when each epoch of the applied history started.
+    fn list_epoch_times(&self) -> Vec<Timestamp> {
+        Vec::new()
+    }
+
     /// Makes a leader propose an entry, so that the time of an idle group advances.
     fn request_time_advance(&mut self);
 

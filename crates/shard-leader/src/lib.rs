@@ -165,6 +165,10 @@ impl Service for Shard {
         workloads.map(|(_, workload)| workload.bound_last_input_time()).max().unwrap_or_default()
     }
 
+    fn list_epoch_times(&self) -> Vec<Timestamp> {
+        self.state.history.list_epoch_times()
+    }
+
     fn request_time_advance(&mut self) {
         self.leader.iter_mut().for_each(Leader::request_time_advance);
     }
@@ -225,8 +229,9 @@ impl Service for Shard {
             let stored = state.producers.list_sizes().chain(state.kafka.groups.list_sizes());
             state.channels.outbox.list_sizes().chain(stored).chain(queued)
         });
-        let shared_bytes =
-            self.store.get_buffered_bytes() + leader.as_ref().map_or(0, Leader::get_size_bytes);
+        let shared_bytes = self.store.get_buffered_bytes()
+            + state.channels.delivered.get_size_bytes()
+            + leader.as_ref().map_or(0, Leader::get_size_bytes);
         if self.shared_charge.get_size_bytes().abs_diff(shared_bytes) >= CHARGE_RESOLUTION_BYTES {
             self.shared_charge.resize(shared_bytes);
         }

@@ -145,6 +145,10 @@ impl Lineage {
         self.override_count
     }
 
+    pub fn list_epoch_times(&self) -> Vec<Timestamp> {
+        self.epochs.iter().map(|epoch| epoch.started_at).collect()
+    }
+
     /// Returns `None` if the shard knows of no rewind.
     pub fn get_rewind_time(&self) -> Option<Timestamp> {
         self.known_rewind_at

@@ -4,10 +4,10 @@
 use rand::RngExt;
 use tailfold_health::{PeerView, TICKS_PER_SECOND};
 use tailfold_protocol::{
-    ConnectionId, GroupId, RequestId, Role,
+    ConnectionId, Digest, GroupId, NodeId, RequestId, Role,
     machine::{JobClass, Network},
     message::{Message, Request},
-    metadata::MetadataRequest,
+    metadata::{Change, MetadataRequest},
     replication::GroupMessage,
 };
 use tailfold_service::Session;
@@ -82,24 +82,44 @@ impl Lane {
         if let Some(change) =
             activation.or_else(|| self.controller.tick(&lane.info, &lane.peers, is_leading))
         {
-            let request = MetadataRequest::Change {
-                change_id: lane.random.random(),
-                actor: None,
-                change: Box::new(change),
-                expected: None,
-            };
-            let (id, group, request) =
-                (RequestId(0), GroupId::METADATA, Request::Metadata(request));
-            let peer = lane.info.get_node_id();
-            let session = Session { connection: LOCAL_CONNECTION, peer, token_hash: None };
-            self.deliver_to_service(
-                network,
-                group,
-                session,
-                Message::Request { id, group, request },
-            );
+            self.request_change(network, change);
         }
+        self.report_revived_tokens(network, &metadata_nodes);
         Ok(())
+    }
+
+    /// Submits `change` to this node's replica of the metadata group, which refuses it unless it leads.
+    fn request_change(&mut self, network: &mut dyn Network, change: Change) {
+        let request = MetadataRequest::Change {
+            change_id: self.state.random.random(),
+            actor: None,
+            change: Box::new(change),
+            expected: None,
+        };
+        let (id, group, request) = (RequestId(0), GroupId::METADATA, Request::Metadata(request));
+        let peer = self.state.info.get_node_id();
+        let session = Session { connection: LOCAL_CONNECTION, peer, token_hash: None };
+        self.deliver_to_service(network, group, session, Message::Request { id, group, request });
+    }
+
+    fn report_revived_tokens(&mut self, network: &mut dyn Network, metadata_nodes: &[NodeId]) {
+        if self.tick_count.is_multiple_of(TICKS_PER_SECOND)
+            && let token_hashes = self.state.info.node.list_revived_tokens()
+            && !token_hashes.is_empty()
+        {
+            for node in metadata_nodes {
+                let message = GroupMessage::RevokeTokens { token_hashes: token_hashes.clone() };
+                self.state.peers.queue_message(*node, GroupId::METADATA, message);
+            }
+            self.revoke_tokens(network, &token_hashes);
+        }
+    }
+
+    pub(super) fn revoke_tokens(&mut self, network: &mut dyn Network, token_hashes: &[Digest]) {
+        let map = self.state.info.map.clone();
+        for grant in token_hashes.iter().filter_map(|hash| map.tokens.get(hash)) {
+            self.request_change(network, Change::RevokeToken { name: grant.name.clone() });
+        }
     }
 
     fn probe_archive(&mut self) {

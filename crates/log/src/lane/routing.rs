@@ -28,7 +28,7 @@ fn admits_removed_node(replica: Option<&Replica>, peer: NodeId, message: &GroupM
     let voters = replica.into_iter().flat_map(|replica| replica.get_raft().list_electorate());
     match message {
         GroupMessage::Join { .. } => true,
-        GroupMessage::Report { .. } => false,
+        GroupMessage::Report { .. } | GroupMessage::RevokeTokens { .. } => false,
         _ => voters.map(|voter| voter.get_node()).any(|node| node == peer),
     }
 }
@@ -188,11 +188,12 @@ impl Lane {
                         .for_each(|replica| replica.handle_peer_connection(peer));
                 }
                 for (group, message) in messages {
-                    let replica = self.replicas.get(&group);
+                    let replica = self.replicas.get_mut(&group);
                     let notice = replica.and_then(|own| own.build_abandonment_notice(&message));
                     if let Some(notice) = notice {
                         self.state.peers.queue_message(peer, group, notice);
                     }
+                    let replica = self.replicas.get(&group);
                     if !is_removed || admits_removed_node(replica, peer, &message) {
                         self.route_group_message(network, peer, group, message);
                     }
@@ -231,8 +232,11 @@ impl Lane {
             (_, GroupMessage::Report { subject, report }) => {
                 self.controller.handle_report(lane.info.now.monotonic, subject, report);
             }
-            (Some(replica), GroupMessage::Removed { membership }) => {
-                if replica.handle_removal(&lane.info, &membership) {
+            (_, GroupMessage::RevokeTokens { token_hashes }) => {
+                self.revoke_tokens(network, &token_hashes)
+            }
+            (Some(replica), GroupMessage::Removed { membership, epoch_times }) => {
+                if replica.handle_removal(&lane.info, &membership, epoch_times) {
                     self.remove_replica(network, group, membership);
                 }
             }

@@ -1,7 +1,7 @@
 //! The state that the lanes and jobs of one node share. A poll reads only atomics from it.
 
 use std::{
-    collections::BTreeMap,
+    collections::{BTreeMap, BTreeSet},
     sync::{
         Arc,
         atomic::{AtomicBool, AtomicU64, AtomicUsize, Ordering},
@@ -12,7 +12,7 @@ use std::{
 
 use parking_lot::Mutex;
 use tailfold_protocol::{
-    GroupId, MonotonicTime, Role, cluster::ClusterMap, replication::GroupReport,
+    Digest, GroupId, MonotonicTime, Role, cluster::ClusterMap, replication::GroupReport,
 };
 use tailfold_storage::{Storage, fs::FileSystem, wal::Wal};
 
@@ -46,6 +46,8 @@ pub struct NodeState {
     is_awaiting_cluster: AtomicBool,
     map: Mutex<Arc<ClusterMap>>,
     map_version: AtomicU64,
+    /// The tokens that a map of a lost history has revoked.
+    revived_tokens: Mutex<BTreeSet<Digest>>,
     stored_application_count: AtomicUsize,
     lane_wakers: Vec<Waker>,
     reports: Mutex<BTreeMap<GroupId, GroupReport>>,
@@ -79,6 +81,7 @@ impl NodeState {
             is_awaiting_cluster: AtomicBool::new(false),
             map: Mutex::new(config.initial_map.clone()),
             map_version: AtomicU64::new(config.initial_map.version),
+            revived_tokens: Mutex::default(),
             stored_application_count: AtomicUsize::new(0),
             lane_wakers: resources.executors.iter().map(|executor| executor.get_waker()).collect(),
             reports: Mutex::default(),
@@ -110,10 +113,33 @@ impl NodeState {
         }
         let mut current = self.map.lock();
         if map.get_rank() > current.get_rank() {
+            self.record_revived_tokens(map, &current);
             *current = map.clone();
             self.map_version.store(map.version, Ordering::Release);
             self.lane_wakers.iter().for_each(Waker::wake_by_ref);
+        } else {
+            self.record_revived_tokens(&current, map);
         }
+    }
+
+    fn record_revived_tokens(&self, map: &ClusterMap, earlier: &ClusterMap) {
+        // Any other map can lack a token that it never had.
+        if earlier.override_count + 1 == map.override_count
+            && earlier.is_replicated()
+            && !earlier.tokens.is_empty()
+        {
+            let names = map.list_revived_tokens(earlier);
+            let revived = map.tokens.iter().filter(|(_, grant)| names.contains(&grant.name));
+            self.revived_tokens.lock().extend(revived.map(|(hash, _)| *hash));
+        }
+    }
+
+    /// Returns the tokens that are valid only because a recovery did not receive a map that this node has seen.
+    pub fn list_revived_tokens(&self) -> Vec<Digest> {
+        let map = self.map.lock();
+        let mut hashes = self.revived_tokens.lock();
+        hashes.retain(|hash| map.tokens.contains_key(hash));
+        hashes.iter().copied().collect()
     }
 
     /// Reports that a restart would recover `map`.

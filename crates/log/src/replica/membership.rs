@@ -20,7 +20,7 @@ mod abandonment;
 use tailfold_consensus::{FollowerView, RaftNode};
 use tailfold_health::{PeerView, TICKS_PER_SECOND};
 use tailfold_protocol::{
-    GroupId, NodeId,
+    GroupId, LogIndex, NodeId,
     replication::{GroupMessage, Membership, MembershipVersion, RaftBody, ReplicaId},
 };
 
@@ -207,25 +207,25 @@ impl MembershipPolicy {
         }
         nodes.sort();
         nodes.dedup();
-        let version = raft.get_membership().version;
+        let version = raft.get_join_version();
         for node in nodes.into_iter().filter(|node| *node != replica.get_node()) {
             peers.queue_message(node, self.group, GroupMessage::Join { replica, version });
         }
     }
 
+    /// Returns whether the node of `replica` must be told that it was removed.
     pub fn handle_join(
         &self,
         raft: &mut RaftNode,
         lane: &LaneInfo,
-        peers: &mut Peers,
         replica: ReplicaId,
         version: MembershipVersion,
-    ) {
+    ) -> bool {
         let current = raft.get_membership();
         // An abandoned leader's entries would stop the override's survivor as a fork.
         let is_leader_abandoned = is_abandoned(current.version, version);
         if !raft.can_change_membership() || current.has_member(replica) || is_leader_abandoned {
-            return;
+            return false;
         }
         let node = replica.get_node();
         let is_abandoned = is_abandoned(version, current.version);
@@ -236,27 +236,40 @@ impl MembershipPolicy {
             next.learners.retain(|learner| learner.get_node() != node);
             next.learners.push(replica);
             self.propose_membership(raft, next);
-        } else if current.list_members().all(|member| member.get_node() != node)
-            && current == raft.get_applied_membership()
-            && self.tick_count >= self.change_tick + REMOVAL_DELAY_TICKS
-        {
-            let message = GroupMessage::Removed { membership: current.clone() };
-            peers.queue_message(node, self.group, message);
+            return false;
         }
+        self.may_announce_removal(raft, node)
     }
 
-    /// A majority that an override has abandoned elects its own leader, and so never asks to join.
-    pub fn build_abandonment_notice(
-        &self,
-        raft: &RaftNode,
-        message: &GroupMessage,
-    ) -> Option<GroupMessage> {
-        let GroupMessage::Raft { message, .. } = message else { return None };
+    fn may_announce_removal(&self, raft: &RaftNode, node: NodeId) -> bool {
+        let current = raft.get_membership();
+        raft.can_change_membership()
+            && current.list_members().all(|member| member.get_node() != node)
+            && current == raft.get_applied_membership()
+            && self.tick_count >= self.change_tick + REMOVAL_DELAY_TICKS
+    }
+
+    /// Returns the placed nodes that are due a notice of an override. They can follow an abandoned leader,
+    /// and then never ask to join.
+    pub fn list_nodes_to_notify(&self, raft: &RaftNode, lane: &LaneInfo) -> Vec<NodeId> {
+        let is_due =
+            raft.get_override_count() > 0 && self.tick_count.is_multiple_of(JOIN_INTERVAL_TICKS);
+        let nodes = lane.get_placement(self.group).iter().copied();
+        nodes.filter(|node| is_due && self.may_announce_removal(raft, *node)).collect()
+    }
+
+    /// Returns whether `message` is from a candidate or a leader that an override can have abandoned. Such
+    /// a majority elects its own leader, and so never asks to join.
+    pub fn is_from_abandoned_majority(&self, raft: &RaftNode, message: &GroupMessage) -> bool {
+        let GroupMessage::Raft { message, .. } = message else { return false };
         let current = raft.get_applied_membership();
-        let is_outsider = matches!(message.body, RaftBody::Heartbeat { .. })
-            && current.version.override_count > 0
-            && current.list_members().all(|member| member.node_index != message.from.node_index);
-        is_outsider.then(|| GroupMessage::Removed { membership: current.clone() })
+        let can_be_abandoned = match &message.body {
+            RaftBody::Vote(request) => is_abandoned(request.version, current.version),
+            RaftBody::Heartbeat { .. } => current.version.override_count > 0,
+            _ => false,
+        };
+        can_be_abandoned
+            && current.list_members().all(|member| member.node_index != message.from.node_index)
     }
 
     /// Returns whether a leader's notice that this node is not in `membership` justifies deleting
@@ -271,21 +284,19 @@ impl MembershipPolicy {
         let is_placed = lane.get_placement(self.group).contains(&lane.get_node_id());
         let is_abandoned = is_abandoned(version, membership.version);
         let is_removed = !is_placed && membership.version >= version;
-        raft.get_conflict_index().is_none()
-            && ((is_leaderless(raft) && (is_removed || is_abandoned))
-                || (raft.is_leader() && is_abandoned))
+        raft.get_conflict_index().is_none() && (is_abandoned || (is_removed && is_leaderless(raft)))
     }
 }
 
 /// Returns whether a replica at `version` belongs to a history that an operator has overridden.
 /// Its log can conflict with committed entries, so it must be deleted before it joins.
 fn is_abandoned(version: MembershipVersion, current: MembershipVersion) -> bool {
-    version != MembershipVersion::default() && version.override_count < current.override_count
+    version.index != LogIndex(0) && version.override_count < current.override_count
 }
 
 #[cfg(test)]
 mod tests {
-    use tailfold_protocol::{LogIndex, Role};
+    use tailfold_protocol::Role;
 
     use super::*;
 

@@ -183,9 +183,10 @@ impl Replica {
             && self.raft.get_conflict_index().is_some()
     }
 
-    /// Returns the reply to `message` if it can be from a leader that an override has abandoned.
-    pub fn build_abandonment_notice(&self, message: &GroupMessage) -> Option<GroupMessage> {
-        self.membership.build_abandonment_notice(&self.raft, message)
+    /// Returns the reply to `message` if it can be from a majority that an override has abandoned.
+    pub fn build_abandonment_notice(&mut self, message: &GroupMessage) -> Option<GroupMessage> {
+        (self.membership.is_from_abandoned_majority(&self.raft, message))
+            .then(|| self.build_removal_notice())
     }
 
     /// Handles any message but `Removed` and `Report`, which are for the lane.
@@ -203,7 +204,11 @@ impl Replica {
                 return;
             }
             &GroupMessage::Join { replica, version } if replica.get_node() == peer => {
-                self.membership.handle_join(&mut self.raft, lane, peers, replica, version);
+                let is_removed =
+                    self.membership.handle_join(&mut self.raft, lane, replica, version);
+                if is_removed {
+                    peers.queue_message(peer, self.group, self.build_removal_notice());
+                }
             }
             &GroupMessage::RequestSeal { index } => {
                 self.checkpoints.propose_seal(&mut self.raft, index)
@@ -318,6 +323,9 @@ impl Replica {
         self.store_health.tick(self.host.get_store());
         self.tail_retention.tick(&self.raft, peers);
         self.membership.tick(&mut self.raft, lane, peers);
+        for node in self.membership.list_nodes_to_notify(&self.raft, lane) {
+            peers.queue_message(node, self.group, self.build_removal_notice());
+        }
         self.tick_leadership(lane, peers);
         let service = self.host.get_service();
         self.checkpoints.tick(&mut self.raft, service, lane, peers);

@@ -4,7 +4,10 @@
 //! it has evidence. With a cluster map that records the override, it elects no leader. With a notice from
 //! the new history, its replicas are deleted, unless they have saved inputs since the override.
 
-use tailfold_protocol::{Error, GroupId, Timestamp, replication::Membership};
+use tailfold_protocol::{
+    Error, GroupId, Timestamp,
+    replication::{GroupMessage, Membership},
+};
 
 use super::is_abandoned;
 use crate::{lane_io::LaneInfo, replica::Replica};
@@ -40,9 +43,23 @@ impl Replica {
         self.raft.force_sole_voter().map_err(|error| Error::InvalidRequest(error.to_string()))
     }
 
+    /// Returns the notice for a node that is not in the applied membership.
+    pub(in crate::replica) fn build_removal_notice(&mut self) -> GroupMessage {
+        let epoch_times = Some(self.host.get_service().list_epoch_times());
+        GroupMessage::Removed {
+            membership: self.raft.get_applied_membership().clone(),
+            epoch_times,
+        }
+    }
+
     /// Handles a leader's notice that this node is not in `membership`. Returns whether it justifies
     /// [`Self::discard`].
-    pub fn handle_removal(&mut self, lane: &LaneInfo, membership: &Membership) -> bool {
+    pub fn handle_removal(
+        &mut self,
+        lane: &LaneInfo,
+        membership: &Membership,
+        epoch_times: Option<Vec<Timestamp>>,
+    ) -> bool {
         let is_abandoned = is_abandoned(self.raft.get_membership().version, membership.version);
         if !(self.should_accept_removal(lane, membership)
             || (is_abandoned && self.membership.abandonment.is_some()))
@@ -64,7 +81,12 @@ impl Replica {
         let service = self.host.get_service();
         let last_input_at =
             *abandonment.last_input_at.get_or_insert_with(|| service.find_last_input_time());
-        let overridden_at = lane.map.recoveries.get(&self.group).copied();
+        // The map has only the latest rewind, which can follow the inputs of this history.
+        let own_times = service.list_epoch_times();
+        let overridden_at = match epoch_times {
+            Some(times) => times.into_iter().find(|time| !own_times.contains(time)),
+            None => lane.map.recoveries.get(&self.group).copied(),
+        };
         last_input_at <= overridden_at.unwrap_or(Timestamp::default())
     }
 }

@@ -106,7 +106,8 @@ async fn a_lost_majority_that_learns_of_the_override_serves_only_after_another_o
 }
 
 /// Revokes a token while log-2 is down, and continues from log-2 while the gateway gets `signal`.
-async fn check_missed_revocation(signal: Signal) {
+/// Then `returning`, which has received the revocation, runs again.
+async fn check_missed_revocation(signal: Signal, returning: Option<NodeId>) {
     let mut fixture = Fixture::start().await;
     let body = r#"{"name": "revoked", "role": "auditor"}"#;
     let token = fixture.send("POST /v1/tokens", body).await.parse_json()["token"].take();
@@ -117,6 +118,16 @@ async fn check_missed_revocation(signal: Signal) {
     let is_refused = async || fixture.get("/v1/apps").await.status == 401;
     wait_until("the gateway refuses the token", is_refused).await.unwrap();
     fixture.token = admin_token;
+    if returning == Some(nodes[0].0) {
+        let has_stored_map = async || {
+            let bytes = std::fs::read(nodes[0].1.join("cluster-map")).unwrap();
+            let contains = |name: &[u8]| bytes.windows(name.len()).any(|window| window == name);
+            contains(b"later-token") && !contains(b"revoked")
+        };
+        let body = r#"{"name": "later-token", "role": "auditor"}"#;
+        fixture.send("POST /v1/tokens", body).await.parse_json();
+        wait_until("log-0 has stored the revocation", has_stored_map).await.unwrap();
+    }
     fixture.cluster.signal_node(GATEWAY, signal).unwrap();
     nodes[..2].iter().for_each(|(node, _)| fixture.cluster.kill_node(*node).unwrap());
     fixture.cluster.start_node(nodes[2].0, &[]).unwrap();
@@ -124,9 +135,12 @@ async fn check_missed_revocation(signal: Signal) {
 
     let has_token =
         || client.get_cluster_map().tokens.values().any(|grant| grant.name == "revoked");
-    if signal == Signal::STOP {
+    if let Some(node) = returning {
         assert!(has_token());
-        fixture.cluster.signal_node(GATEWAY, Signal::CONT).unwrap();
+        match node {
+            GATEWAY => fixture.cluster.signal_node(node, Signal::CONT).unwrap(),
+            _ => fixture.cluster.start_node(node, &[]).unwrap(),
+        }
         wait_until("the token is revoked again", async || !has_token()).await.unwrap();
     }
     assert!(!has_token(), "the revoked token is valid");
@@ -134,14 +148,19 @@ async fn check_missed_revocation(signal: Signal) {
 
 #[tokio::test]
 async fn a_gateway_that_missed_the_recovery_revokes_a_token_again() {
-    check_missed_revocation(Signal::STOP).await;
+    check_missed_revocation(Signal::STOP, Some(GATEWAY)).await;
+}
+
+#[tokio::test]
+async fn a_log_node_that_missed_the_recovery_revokes_a_token_again() {
+    check_missed_revocation(Signal::KILL, Some(NodeId::new(Role::Log, 0))).await;
 }
 
 /// A known issue: no running process and no remaining disk has the revocation.
 #[tokio::test]
 #[should_panic(expected = "the revoked token is valid")]
 async fn a_revocation_outlives_every_node_that_received_it() {
-    check_missed_revocation(Signal::KILL).await;
+    check_missed_revocation(Signal::KILL, None).await;
 }
 
 #[tokio::test]
@@ -189,4 +208,48 @@ async fn an_override_on_a_slow_disk_is_durable_when_the_command_returns() {
             == client.get_cluster_map().list_groups().count()
     };
     wait_until("every group has kept its override", is_overridden).await.unwrap();
+}
+
+#[tokio::test]
+async fn a_second_override_deletes_no_input_that_a_lost_majority_saved_after_the_first() {
+    let mut fixture = Fixture::start().await;
+    let [lost @ .., survivor] = stop_after_override(&mut fixture).await;
+    fixture.cluster.kill_node(GATEWAY).unwrap();
+    lost.into_iter().for_each(|node| fixture.cluster.start_node(node, &[]).unwrap());
+    let client = Client::connect(fixture.cluster.get_client_config()).await.unwrap();
+    let app = client.find_application("echo").await.unwrap();
+    let record = AppendRecord { app, key: "m1", idempotency_key: b"", data: b"forked" };
+    client.append(&record).await.unwrap();
+    let shard = client.locate_shard(app, "m1");
+    lost.into_iter().for_each(|node| fixture.cluster.kill_node(node).unwrap());
+
+    // The group regrows on an emptied node, and loses its majority again.
+    std::fs::remove_dir_all(&fixture.cluster.get_config(lost[1]).unwrap().data_dir).unwrap();
+    [survivor, lost[1]].into_iter().for_each(|node| fixture.cluster.start_node(node, &[]).unwrap());
+    let client = Client::start(fixture.cluster.get_client_config()).unwrap();
+    let find_replica = async |node| {
+        let lanes = client.fetch_log_node_status(node).await.ok()?.lanes;
+        lanes.into_iter().flat_map(|lane| lane.replicas).find(|replica| replica.group == shard)
+    };
+    let has_regrown = async || {
+        let map = client.get_cluster_map();
+        map.list_groups().all(|group| map.get_settled_override_count(group) == 1)
+    };
+    wait_until("the groups have regrown", has_regrown).await.unwrap();
+    fixture.cluster.kill_node(lost[1]).unwrap();
+    let first_time = client.get_cluster_map().recoveries[&shard];
+    override_every_group(&fixture, survivor).await;
+    let is_recorded = async || client.get_cluster_map().recoveries[&shard] > first_time;
+    wait_until("the map records the second override", is_recorded).await.unwrap();
+
+    fixture.cluster.start_node(lost[0], &[]).unwrap();
+    let have_others_rejoined = async || {
+        let Ok(status) = client.fetch_log_node_status(lost[0]).await else { return false };
+        let replicas = status.lanes.iter().flat_map(|lane| &lane.replicas);
+        replicas.filter(|replica| replica.group != shard && replica.override_count == 2).count()
+            == client.get_cluster_map().list_groups().count() - 1
+    };
+    wait_until("the other replicas have rejoined", have_others_rejoined).await.unwrap();
+    let replica = find_replica(lost[0]).await.unwrap();
+    assert!(replica.override_count == 0 && replica.conflict_index.is_some(), "{replica:?}");
 }
