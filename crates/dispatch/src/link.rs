@@ -52,6 +52,8 @@ pub(crate) struct Channel {
     sent_deployment_counts: Vec<usize>,
     /// Workloads whose assignment must be sent again when the window has room.
     pub stale_workloads: VecDeque<WorkloadIndex>,
+    /// Those that [`Self::pop_stale_workload`] has sorted. No queue is empty.
+    stale_by_application: VecDeque<(AppId, VecDeque<WorkloadIndex>)>,
     /// Runs from the sending of the oldest unanswered batch.
     pub hedge_timer: ConfirmedTimer,
     /// Runs from the last report.
@@ -178,6 +180,24 @@ impl Channel {
     #[inline]
     pub fn get_unacknowledged_bytes(&self) -> u64 {
         self.sent_bytes - self.acknowledged_bytes + self.outbox.get_size_bytes() as u64
+    }
+
+    /// Takes from each application in turn, because one's assignments can fill many windows.
+    pub fn pop_stale_workload(
+        &mut self,
+        get_app: impl Fn(WorkloadIndex) -> AppId,
+    ) -> Option<WorkloadIndex> {
+        let queues = &mut self.stale_by_application;
+        for (app, index) in self.stale_workloads.drain(..).map(|index| (get_app(index), index)) {
+            match queues.iter_mut().find(|(other, _)| *other == app) {
+                Some((_, queue)) => queue.push_back(index),
+                None => queues.push_back((app, VecDeque::from([index]))),
+            }
+        }
+        let (app, mut queue) = queues.pop_front()?;
+        let index = queue.pop_front();
+        queues.extend((!queue.is_empty()).then_some((app, queue)));
+        index
     }
 
     /// Returns when the oldest unanswered batch was sent.

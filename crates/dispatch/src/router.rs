@@ -286,7 +286,7 @@ impl Router {
         let limit_bytes = self.agent_table.config.window_bytes / 2;
         while let channel = &mut self.agent_table.get_link_mut(link).channel
             && channel.get_unacknowledged_bytes() <= limit_bytes
-            && let Some(index) = channel.stale_workloads.pop_front()
+            && let Some(index) = channel.pop_stale_workload(|index| state.workloads[index].app)
         {
             let route = self.routes.get_route(&self.agent_table, index);
             let routed_tail = route.routed_tail;

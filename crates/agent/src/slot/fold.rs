@@ -24,6 +24,8 @@ const JOB_QUANTUM_NS: u64 = 10_000_000;
 const JOB_GAS_ALLOWANCE: u64 = JOB_QUANTUM_NS / 1000 * GAS_PER_US;
 /// The CPU time of a hand-off to another thread and back, with both wake-ups.
 const JOB_OVERHEAD_NS: u64 = 40_000;
+/// The time to find the program of one due boundary, or to find that its module is requested.
+const PROGRAM_LOOKUP_NS: u64 = 1000;
 /// How long a workload stays off the event loop after an expensive input.
 const HEAVY_DURATION: Duration = Duration::from_secs(1);
 /// One workload buffers at most this fraction of its application's inputs in the shard.
@@ -171,6 +173,9 @@ impl Slot {
             // The limit may be reached only by results that `flush_results` is about to trim.
             let can_trim = offset < limit && instance.results.get_start() < self.committed;
             return if can_trim { WakeCondition::Run } else { WakeCondition::Event };
+        }
+        if !due.is_empty() {
+            scope.host.loop_time.charge_time(self.app, due.len() as u64 * PROGRAM_LOOKUP_NS);
         }
         let migrations: VecDeque<_> = (due.iter())
             .filter_map(|next| Some((next.clone(), scope.load_program(self.app, next.deployment)?)))

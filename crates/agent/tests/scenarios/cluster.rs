@@ -50,7 +50,7 @@ pub struct AgentNode {
     pub held_class: Option<JobClass>,
     pub held_jobs: Vec<Job>,
     executor: Arc<ManualExecutor>,
-    deadline: Option<MonotonicTime>,
+    pub deadline: Option<MonotonicTime>,
 }
 
 impl AgentNode {

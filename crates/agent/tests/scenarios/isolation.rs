@@ -168,3 +168,17 @@ fn timers_of_evicted_workloads_delay_no_live_restore_and_leave_no_instance() {
     );
     assert_eq!(count_instances(&mut cluster, &to_key(0)), 1);
 }
+
+#[test]
+fn an_assignment_does_not_wait_for_all_those_of_a_neighbor() {
+    let config = DispatchConfig { window_bytes: 1024, ..DispatchConfig::default() };
+    let mut cluster = Cluster::start(1, config, AgentConfig::default());
+    cluster.deploy_neighbor();
+    cluster.append_inputs([(to_key(0), InputKind::Plain)]);
+    cluster.finish_outputs();
+    let keys = (0..2000).map(|index| format!("neighbor-{index}")).chain([to_key(1)]);
+    cluster.append_inputs(keys.map(|key| (key, InputKind::Plain)));
+    cluster.wait_until(|cluster| cluster.model.count_pending() == 0);
+    let latency = cluster.model.take_max_latency(&to_key(1));
+    assert!(latency < 2 * NORMAL_LATENCY, "latency={latency:?}");
+}

@@ -197,6 +197,27 @@ fn a_dormant_workload_migrates_across_more_deployments_than_the_program_cache_ho
 }
 
 #[test]
+fn workloads_that_wait_for_many_modules_yield_the_event_loop() {
+    let mut cluster = start_with_agents(1, AgentConfig::default());
+    let list_inputs = || (0..200).map(|index| (to_key(index), InputKind::Plain));
+    cluster.append_inputs(list_inputs());
+    cluster.finish_outputs();
+    cluster.get_agent(to_agent(0)).are_jobs_paused = true;
+    (0..20).for_each(|index| cluster.deploy_guest(37 + index));
+    cluster.append_inputs(list_inputs());
+    cluster.run_idle(200);
+    // Each retry looks up 4,000 programs, which must take several polls.
+    let has_yielded = (0..100).any(|_| {
+        cluster.run_idle(1);
+        let now = cluster.now.monotonic;
+        cluster.get_agent(to_agent(0)).deadline == Some(now)
+    });
+    assert!(has_yielded);
+    cluster.get_agent(to_agent(0)).are_jobs_paused = false;
+    cluster.finish_outputs();
+}
+
+#[test]
 fn an_agent_reads_a_module_while_clients_exhaust_the_limit_of_pending_reads() {
     let mut cluster = start_with_agents(1, AgentConfig::default());
     for index in 0..16_384 {
