@@ -7,7 +7,7 @@
 **Cause.** Each line is a record, and `base64` wraps at 76 columns.
 
 **Fix.** Input that starts with unpadded lines of 76 or 64 columns, followed by a remainder, is refused. After only one
-full line the remainder must end the input, because records of varying sizes often start like that. A space at the end of
+full line the remainder must end the input or precede another wrapped value, because records of varying sizes often start like that. A space at the end of
 the first line marks such lines as records. The buffer is scanned at the first line, so a short pipe saves nothing; a long
 one fails at the remainder. Waiting for it was rejected, because that would delay a live stream of 48-byte records.
 

@@ -218,8 +218,8 @@ impl RecordReader {
             );
             ensure!(
                 !starts_multiline_json(&self.line),
-                "the input is JSON on several lines; put each record on one line (`jq -c`), or pass --format raw for \
-                 a single record"
+                "the input is truncated, or JSON on several lines; put each record on one line (`jq -c`), or pass \
+                 --format raw for a single record"
             );
             self.has_line_ending = self.line.pop_if(|byte| *byte == b'\n').is_some();
             self.line.pop_if(|byte| *byte == b'\r');
@@ -245,9 +245,9 @@ fn is_compressed(first_line: &[u8]) -> bool {
     ) || (first_line.starts_with(b"BZh") && first_line.get(4..10) == Some(b"1AY&SY"))
 }
 
-/// Returns whether `line`, with its ending, opens a JSON object or array that the next line continues.
+/// Returns whether `line`, with its ending, opens a JSON object or array that only more input can complete.
 fn starts_multiline_json(line: &[u8]) -> bool {
-    matches!(line.trim_ascii_start(), [b'{' | b'[', .., b'\n'])
+    matches!(line.trim_ascii_start(), [b'{' | b'[', ..])
         && serde_json::from_slice::<IgnoredAny>(line).is_err_and(|error| error.is_eof())
 }
 
@@ -324,6 +324,8 @@ mod tests {
             (b"{\"a\":{\"b\":1}\n,\"c\":2}", "several lines"),
             (b"[[1,2]\n,[3,4]]", "several lines"),
             (b"{\"a\":{\"b\":1}\r\n}\r\n", "several lines"),
+            (b"{\"a\":1}\n{\"a\":25", "truncated"),
+            (b"{\"a\":1}\n{\"a", "truncated"),
             (b"a\0\n\0", "UTF-16"),
             (b"\0a\0\n", "UTF-16"),
         ] {
@@ -366,7 +368,13 @@ mod tests {
 
     #[test]
     fn refuses_wrapped_base64_before_its_first_fragment() {
-        for sizes in [&[57, 57, 57, 29][..], &[48, 1], &[57, 56], &[57, 57, 3, 57, 9]] {
+        for sizes in [
+            &[57, 57, 57, 29][..],
+            &[48, 1],
+            &[57, 56],
+            &[57, 57, 3, 57, 9],
+            &[57, 43, 57, 43, 57, 43],
+        ] {
             for ending in ["\n", "\r\n"] {
                 let content = encode_lines(sizes).replace('\n', ending);
                 let error = read_all(content.as_bytes(), RecordFormat::Base64).unwrap_err();

@@ -12,12 +12,17 @@ pub(super) enum WrapDetector {
         width: usize,
         line_count: u64,
     },
+    /// After lines that can be a short wrapped value, or records.
+    AfterValue {
+        width: usize,
+    },
     Unwrapped,
 }
 
 impl WrapDetector {
     /// Takes a line without its ending, and returns whether it is the remainder of a wrapped value.
-    /// Records of varying sizes often match after one full line, so that must be the whole input.
+    /// Records of varying sizes often match after one full line, so that must be the whole input,
+    /// or precede another wrapped value.
     pub(super) fn add_line(&mut self, line: &[u8], is_last_line: impl FnOnce() -> bool) -> bool {
         let has_no_suffix = !matches!(line.last(), Some(b'=' | b' '));
         match std::mem::replace(self, Self::Unwrapped) {
@@ -30,7 +35,12 @@ impl WrapDetector {
                 false
             }
             Self::FullLines { width, line_count } if line.len() <= width => {
+                *self = Self::AfterValue { width };
                 (line_count > 1 && line.len() < width) || is_last_line()
+            }
+            Self::AfterValue { width } if has_no_suffix && line.len() == width => {
+                *self = Self::FullLines { width, line_count: 2 };
+                false
             }
             _ => false,
         }
@@ -39,7 +49,7 @@ impl WrapDetector {
     /// Returns whether the complete lines of `buffer`, which follows, end a wrapped value.
     pub(super) fn scan_buffer(mut self, buffer: &[u8]) -> bool {
         let mut lines = buffer.split_inclusive(|byte| *byte == b'\n').peekable();
-        while let Self::FullLines { .. } = self
+        while let Self::FullLines { .. } | Self::AfterValue { .. } = self
             && let Some(line) = lines.next().filter(|line| line.ends_with(b"\n"))
         {
             let line = line.trim_ascii_end();
