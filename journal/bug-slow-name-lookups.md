@@ -13,8 +13,11 @@ in progress, on its own thread. An attempt that is still dialing starts again if
 
 An S3 connection's timeout of 2 s also includes its lookup. It uses the last addresses once the lookup has taken 1 s.
 
-**Limit.** A process's first connection to a name waits for the lookup. `status` on the command line therefore reports a
-gateway as unreachable while lookups take over 2 s.
+A later independent test found that the probes of gateways still looked up the name within their timeout of 2 s. With one silent
+name server, `status` reported every gateway as unreachable, and a gateway ended its streams in an outage that its peers shared. A
+probe now resolves the name first, and uses the last addresses after 500 ms. `a_slow_lookup_fails_no_probe` tests it.
+
+**Limit.** A process's first connection to a name waits for the lookup, which `status` allows 12 s for a gateway.
 
 **Cost.** A name that no longer resolves keeps its last addresses. The certificate check refuses another node there.
 
