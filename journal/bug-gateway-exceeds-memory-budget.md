@@ -16,7 +16,9 @@ The growth of a call's outputs extends that reservation too, which `outputs_grow
 
 **Limit.** As with a large state, one result above half of the memory for large replays still runs, one at a time for its
 token. With results of 60 MB and a budget of 256 MiB, one of three runs exceeded the budget. The probable cause is that the
-allocator keeps the previous result's buffers for a moment.
+allocator keeps the previous result's buffers for a moment. No accounting removes the limit: a guest's memory can exceed the
+whole budget, and its replay needs all of it at once. A refusal would deny an audit that the manual promises and that succeeds on a
+machine with spare memory. `a_query_of_a_large_state_stays_within_the_gateways_budget` is the expected failure.
 
 **Cost.** A read gets 429 while its token's unread responses fill its share. An explanation with many changes has fewer
 inputs on each page.
@@ -28,3 +30,6 @@ inputs on each page.
 **A regression.** A model's independent test found that a client which read 10 KB/s lost its response after 60 s. Progress
 was the next chunk that the kernel took, and it takes none until a third of its 4 MB buffer is free. Progress is now the
 count of acknowledged bytes, which is compared once in each timeout.
+
+A later test found the same mistake in `states`, exports and searches, which ended after 30 s for a reader of 30 kB/s. They now
+use the same rule, which `a_chunk_waits_while_its_connection_accepts_bytes` tests.

@@ -1,6 +1,10 @@
 //! Authenticates bearer tokens. The checks of roles and scopes are those of the log nodes.
 
-use std::{future::pending, sync::Arc, time::Duration};
+use std::{
+    future::pending,
+    sync::{Arc, Weak},
+    time::Duration,
+};
 
 use axum::{
     extract::FromRequestParts,
@@ -32,7 +36,7 @@ pub(crate) struct Caller {
     pub grant: Grant,
     token_hash: Digest,
     _request_permit: FairPermit,
-    _connection: Option<Arc<ConnectionActivity>>,
+    connection: Option<Arc<ConnectionActivity>>,
 }
 
 /// A caller according to the cached map, for a handler that must answer while the gateway is cut off.
@@ -81,7 +85,7 @@ impl FromRequestParts<Arc<Gateway>> for UnconfirmedCaller {
             grant,
             token_hash,
             _request_permit: permit,
-            _connection: connection,
+            connection,
         }))
     }
 }
@@ -151,6 +155,10 @@ impl Caller {
 
     pub(crate) fn get_auditor(&self) -> Auditor {
         self.gateway.auditor.with_token(self.grant.name.clone())
+    }
+
+    pub(crate) fn get_connection(&self) -> Weak<ConnectionActivity> {
+        self.connection.as_ref().map(Arc::downgrade).unwrap_or_default()
     }
 
     /// Returns the name that the administration log records.

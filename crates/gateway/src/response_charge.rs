@@ -1,6 +1,6 @@
 //! Charges a complete response to its token until the connection has written it.
 
-use std::{convert::Infallible, sync::Weak, time::Duration};
+use std::{convert::Infallible, pin::pin, sync::Weak, time::Duration};
 
 use axum::{
     body::{Body, HttpBody, to_bytes},
@@ -63,22 +63,35 @@ pub(crate) async fn charge_response(
     Response::from_parts(parts, create_charged_body(bytes, permit, activity.clone()))
 }
 
+/// Returns `None` if the peer acknowledges no byte during one `duration` before `write` completes.
+/// The kernel accepts more only after it has sent a third of its buffer, which holds megabytes.
+pub(crate) async fn wait_while_writing<T>(
+    activity: &Weak<ConnectionActivity>,
+    duration: Duration,
+    write: impl Future<Output = T>,
+) -> Option<T> {
+    let count_bytes = || count_acknowledged_bytes(activity.upgrade()?.descriptor);
+    let (mut write, mut previous_bytes) = (pin!(write), count_bytes());
+    loop {
+        if let Ok(result) = timeout(duration, &mut write).await {
+            return Some(result);
+        }
+        let acknowledged_bytes = count_bytes();
+        if std::mem::replace(&mut previous_bytes, acknowledged_bytes) == acknowledged_bytes {
+            return None;
+        }
+    }
+}
+
 fn create_charged_body(
     bytes: Bytes,
     permit: FairPermit,
     activity: Weak<ConnectionActivity>,
 ) -> Body {
-    let (sender, mut written) = oneshot::channel();
-    // The kernel accepts more only after it has sent a third of its buffer, which holds megabytes.
+    let (sender, written) = oneshot::channel();
     tokio::spawn(async move {
-        let count_bytes = || count_acknowledged_bytes(activity.upgrade()?.descriptor);
-        let mut previous_bytes = count_bytes();
-        while timeout(WRITE_TIMEOUT, &mut written).await.is_err() {
-            let acknowledged_bytes = count_bytes();
-            if std::mem::replace(&mut previous_bytes, acknowledged_bytes) == acknowledged_bytes {
-                activity.upgrade().inspect(|activity| activity.close_connection());
-                return;
-            }
+        if wait_while_writing(&activity, WRITE_TIMEOUT, written).await.is_none() {
+            activity.upgrade().inspect(|activity| activity.close_connection());
         }
     });
     let mut bytes = Bytes::from_owner(ChargedBytes { bytes, _permit: permit, _written: sender });

@@ -224,7 +224,7 @@ pub(super) async fn export_period(
         return Err(ApiError::new_invalid("limit does not apply to an export; pass from and to"));
     }
     // A refusal precedes the first chunk and gets its status code. A later error aborts the body.
-    let chunks = spawn_chunk_producer(|sender| async move {
+    let chunks = spawn_chunk_producer(caller.get_connection(), |sender| async move {
         let writer = BufWriter::with_capacity(EXPORT_CHUNK_BYTES, ChannelWriter(sender));
         auditor.export_period(&gateway.audit_client, &path.app, &path.key, period, writer).await?;
         Ok(())

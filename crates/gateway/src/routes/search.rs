@@ -140,7 +140,7 @@ pub(super) async fn search_inputs(
     let mut offset =
         client.find_first_unexpired(app, &key, LogKind::Inputs, parameters.from).await?;
     let mut remaining_count = parameters.limit.unwrap_or(u64::MAX);
-    let chunks = spawn_chunk_producer(|sender| async move {
+    let chunks = spawn_chunk_producer(caller.get_connection(), |sender| async move {
         sender.send_chunk(Vec::new()).await?;
         let mut encoder = LineEncoder::new(parameters.encoding);
         let mut outputs = OutputSearch {

@@ -3,7 +3,7 @@
 //! A stream reads its source only when the socket accepts more data, so a slow reader holds one
 //! batch in the gateway and slows no writer.
 
-use std::{convert::Infallible, time::Duration};
+use std::{convert::Infallible, sync::Weak, time::Duration};
 
 use axum::{
     body::Body,
@@ -14,7 +14,10 @@ use futures_util::{Stream, StreamExt, stream};
 use tailfold_protocol::Error;
 use tokio::sync::mpsc;
 
-use crate::{access::Caller, error::ApiError, lines::LineEncoder};
+use crate::{
+    access::Caller, connection_activity::ConnectionActivity, error::ApiError, lines::LineEncoder,
+    response_charge::wait_while_writing,
+};
 
 const X_ACCEL_BUFFERING: HeaderName = HeaderName::from_static("x-accel-buffering");
 /// Proxies close a response that is silent for 60 s.
@@ -23,12 +26,13 @@ const KEEPALIVE_INTERVAL: Duration = Duration::from_secs(25);
 /// A producer can hold a permit of the auditor, which a reader that stops must not keep.
 const WRITE_TIMEOUT: Duration = Duration::from_secs(30);
 
-pub(super) struct ChunkSender(mpsc::Sender<Result<Vec<u8>, ApiError>>);
+pub(super) struct ChunkSender(mpsc::Sender<Result<Vec<u8>, ApiError>>, Weak<ConnectionActivity>);
 
 impl ChunkSender {
     /// Waits while the response is not being read, and fails once it is dropped.
     pub(super) async fn send_chunk(&self, chunk: Vec<u8>) -> Result<(), Error> {
-        self.0.send_timeout(Ok(chunk), WRITE_TIMEOUT).await.map_err(|_| {
+        let result = wait_while_writing(&self.1, WRITE_TIMEOUT, self.0.send(Ok(chunk))).await;
+        result.and_then(Result::ok).ok_or_else(|| {
             Error::Unavailable(format!("the response was not read for {WRITE_TIMEOUT:?}"))
         })
     }
@@ -39,10 +43,11 @@ impl ChunkSender {
 pub(super) async fn spawn_chunk_producer<
     F: Future<Output = Result<(), ApiError>> + Send + 'static,
 >(
+    connection: Weak<ConnectionActivity>,
     produce: impl FnOnce(ChunkSender) -> F,
 ) -> Result<stream::BoxStream<'static, Result<Vec<u8>, ApiError>>, ApiError> {
     let (sender, mut receiver) = mpsc::channel(2);
-    let producer = produce(ChunkSender(sender.clone()));
+    let producer = produce(ChunkSender(sender.clone(), connection));
     tokio::spawn(async move {
         let result = tokio::select! {
             result = producer => result,
@@ -106,4 +111,39 @@ pub(super) fn end_at_interruption(
         let state = result.is_ok().then_some((interruption, chunks));
         Some((result, state))
     })
+}
+
+#[cfg(test)]
+mod tests {
+    use std::{
+        io::{Read, Write},
+        net::{TcpListener, TcpStream},
+        os::fd::AsRawFd,
+        sync::Arc,
+    };
+
+    use super::*;
+
+    #[tokio::test(start_paused = true)]
+    async fn a_chunk_waits_while_its_connection_accepts_bytes() {
+        let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+        let mut client = TcpStream::connect(listener.local_addr().unwrap()).unwrap();
+        let mut socket = listener.accept().unwrap().0;
+        let activity = ConnectionActivity::new(socket.as_raw_fd());
+        // No chunk is taken, as while the kernel's buffer is full.
+        let (sender, _receiver) = mpsc::channel(1);
+        let sender = ChunkSender(sender, Arc::downgrade(&activity));
+        sender.send_chunk(Vec::new()).await.unwrap();
+        let send = tokio::spawn(async move { sender.send_chunk(Vec::new()).await });
+        for _ in 0..4 {
+            tokio::time::sleep(WRITE_TIMEOUT * 4 / 5).await;
+            assert!(!send.is_finished());
+            socket.write_all(&[0]).unwrap();
+            client.read_exact(&mut [0]).unwrap();
+            // The reply carries the acknowledgement.
+            client.write_all(&[0]).unwrap();
+            socket.read_exact(&mut [0]).unwrap();
+        }
+        assert!(send.await.unwrap().is_err());
+    }
 }

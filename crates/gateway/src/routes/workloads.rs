@@ -141,7 +141,7 @@ pub(super) async fn list_states(
     let app = caller.authorize_prefix(Action::Audit, &app, &key_prefix).await?;
     let time = parse_query_time(&parameters.time, parameters.timezone.as_deref())?;
     let (client, auditor) = (caller.gateway.audit_client.clone(), caller.get_auditor());
-    let chunks = spawn_chunk_producer(|sender| async move {
+    let chunks = spawn_chunk_producer(caller.get_connection(), |sender| async move {
         let (key_prefix, query_argument) = (&*key_prefix, parameters.argument.as_bytes());
         let selection = StateSelection { app, key_prefix, time, query_argument };
         let scan = auditor.scan_states(&client, selection).await?;

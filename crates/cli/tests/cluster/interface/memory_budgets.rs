@@ -168,3 +168,28 @@ async fn unread_responses_hold_back_their_token() {
     };
     assert_within_budget(pid, fill_share).await;
 }
+
+/// A known issue: a replay that needs more than the gateway's budget still runs.
+#[tokio::test]
+#[should_panic(expected = "the query exceeded the budget")]
+async fn a_query_of_a_large_state_stays_within_the_gateways_budget() {
+    const MODULE: &str = r#"(module (import "tailfold" "emit" (func $emit (param i32 i32)))
+        (memory (export "memory") 1) (data (i32.const 0) "0") (func (export "apply") (param i32 i64 i64))
+        (func (export "query") (param i32) (call $emit (i32.const 0) (i32.const 1)) (drop (memory.grow (i32.const 5120)))
+            (memory.fill (i32.const 65536) (i32.const 1) (i32.const 0x14000000))))"#;
+    let mut fixture = Fixture::start().await;
+    fixture
+        .send(&format!("PUT /v1/apps/large?memory_bytes={}", 2 * BUDGET_BYTES), MODULE)
+        .await
+        .get_text();
+    append_to_keys(&fixture, "large", 1, "x").await;
+    let pid = restart_node(&mut fixture, Role::Gateway).await;
+    let read_peak_bytes = || {
+        let status = std::fs::read_to_string(format!("/proc/{pid}/status")).unwrap();
+        let line = status.lines().find(|line| line.starts_with("VmHWM:")).unwrap();
+        line.split_whitespace().nth(1).unwrap().parse::<u64>().unwrap() << 10
+    };
+    let initial_bytes = read_peak_bytes();
+    fixture.get("/v1/apps/large/workloads/m0/state?offset=1").await.get_text();
+    assert!(read_peak_bytes() - initial_bytes <= BUDGET_BYTES, "the query exceeded the budget");
+}
