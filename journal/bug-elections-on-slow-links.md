@@ -14,7 +14,7 @@ no entries after a timeout, or if the next one is large. Both fetches time out o
 
 **Rejected.** Splitting entries into small frames needs a new message, and the heartbeats would still queue behind them.
 
-**Cost.** A probe without entries adds one round trip to a recovery. Each shard still transfers its own copy, so on such links `deploy` can
-time out with an unknown outcome while the installation continues.
+**Cost.** A probe without entries adds one round trip to a recovery. Each shard still transfers its own copy, which
+[delays `deploy`](bug-deploy-times-out-on-slow-link.md).
 
 **Tests.** `a_large_frame_on_a_slow_link_causes_no_election` and `an_entry_on_a_slow_link_is_sent_once_and_keeps_its_leader`.

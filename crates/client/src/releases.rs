@@ -244,41 +244,88 @@ impl Client {
         self.wait_for_shards(&subject, shards, request, find_deployment).await
     }
 
-    /// Repeats `request` until `find_change` has a result for each of `pending_shards`, and returns
+    /// Repeats `request` until `find_change` has a result for each of `shards`, and returns
     /// one. `subject` names a change that the metadata group has committed.
     pub(crate) async fn wait_for_shards<T>(
         &self,
         subject: &str,
-        mut pending_shards: Vec<GroupId>,
+        shards: Vec<GroupId>,
         request: ShardRequest,
         find_change: impl Fn(ShardResponse) -> Result<Option<T>, Error>,
     ) -> Result<T, Error> {
-        let deadline = Instant::now() + self.retry_policy.timeout;
-        let poll_shards = async {
-            loop {
-                let send_request = |shard| (shard, self.request_shard(shard, request.clone()));
-                let responses: Vec<_> = pending_shards.drain(..).map(send_request).collect();
-                let mut change = None;
-                for (shard, response) in responses {
-                    change = match response.await {
-                        Err(Error::UnknownApplication(_)) => None,
-                        response => find_change(response?)?,
-                    };
-                    pending_shards.extend(change.is_none().then_some(shard));
+        let find_change = &find_change;
+        let poll_shard = |shard| {
+            let response = self.request_shard(shard, request.clone());
+            async move {
+                match response.await {
+                    Err(Error::UnknownApplication(_)) => Ok(None),
+                    response => find_change(response?),
                 }
-                if let Some(change) = change.filter(|_| pending_shards.is_empty()) {
-                    return Ok(change);
-                } else if Instant::now() >= deadline {
-                    return Err(Error::Unavailable(format!("pending_shards={pending_shards:?}")));
-                }
-                futures_timer::Delay::new(POLL_INTERVAL).await;
             }
         };
-        poll_shards.await.map_err(|error| {
+        poll_shards(shards, self.retry_policy.timeout, poll_shard).await.map_err(|error| {
             Error::OutcomeUnknown(format!(
                 "{subject} is saved, and each shard installs it when it is available, but not all \
                  have yet: {error}"
             ))
         })
+    }
+}
+
+/// Calls `poll_shard` for each of `pending_shards` until it has a result, and returns one. `timeout`
+/// restarts with each result, because the shards' copies of a module share the links.
+async fn poll_shards<T, F: Future<Output = Result<Option<T>, Error>>>(
+    mut pending_shards: Vec<GroupId>,
+    timeout: Duration,
+    poll_shard: impl Fn(GroupId) -> F,
+) -> Result<T, Error> {
+    let mut deadline = Instant::now() + timeout;
+    loop {
+        let is_last_round = Instant::now() >= deadline;
+        let responses = Vec::from_iter(pending_shards.drain(..).map(|id| (id, poll_shard(id))));
+        let mut last_result = None;
+        for (shard, response) in responses {
+            match response.await? {
+                None => pending_shards.push(shard),
+                result => last_result = result,
+            }
+        }
+        match last_result {
+            Some(result) if pending_shards.is_empty() => return Ok(result),
+            Some(_) => deadline = Instant::now() + timeout,
+            None if is_last_round => {
+                return Err(Error::Unavailable(format!("pending_shards={pending_shards:?}")));
+            }
+            None => {}
+        }
+        futures_timer::Delay::new(POLL_INTERVAL).await;
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const TIMEOUT: Duration = Duration::from_millis(100);
+
+    /// Shard N has the change after N times `interval`.
+    fn wait_for_installation(interval: Duration) -> Result<(), Error> {
+        let start = Instant::now();
+        let poll_shard = |GroupId(index)| {
+            std::future::ready(Ok((start.elapsed() >= index * interval).then_some(())))
+        };
+        crate::block_on(poll_shards((1..=8).map(GroupId).collect(), TIMEOUT, poll_shard))
+    }
+
+    #[test]
+    fn waits_while_further_shards_install_a_change() {
+        assert_eq!(wait_for_installation(TIMEOUT / 2), Ok(()));
+    }
+
+    /// A known issue: a shard does not report how much of a module it has transferred.
+    #[test]
+    #[should_panic(expected = "pending_shards")]
+    fn waits_for_a_transfer_that_outlasts_the_timeout() {
+        wait_for_installation(TIMEOUT * 100).unwrap();
     }
 }

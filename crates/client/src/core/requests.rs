@@ -9,7 +9,7 @@ use std::{
 use tailfold_protocol::{
     AppId, Error, GroupId, MonotonicTime, NodeId, RequestId,
     message::{Message, Request, Response},
-    metadata::{MetadataRequest, MetadataResponse},
+    metadata::{Change, MetadataRequest, MetadataResponse},
     shard::{Append, ShardRequest, WorkloadQuery, WorkloadRef},
     time::select_earliest,
     version::FormatVersion,
@@ -25,6 +25,8 @@ use super::{
 
 /// Applies to the waiting reads of each application, and to all other requests together.
 const MAX_PENDING_REQUESTS: usize = 1 << 16;
+/// The kernel takes a smaller module at once, so its upload shows no progress.
+const LARGE_MODULE_BYTES: usize = 256 << 10;
 /// One pass over the requests removes all that were cancelled within this time.
 const CANCELLATION_DELAY: Duration = Duration::from_millis(100);
 
@@ -64,6 +66,8 @@ struct PendingRequest {
     destination: Option<Destination>,
     /// The end of the current transmission or backoff.
     retry_time: MonotonicTime,
+    /// While a module is being sent: a time, and the bytes that its connection had queued then.
+    upload: Option<(MonotonicTime, usize)>,
     failure_count: u32,
     last_error: Option<Error>,
     retries_archive_errors: bool,
@@ -104,6 +108,28 @@ impl PendingRequest {
                 let failure = failure.or(is_expired.then_some("no answer before the timeout"))?;
                 Some(Error::Unavailable(format!("{node} is unreachable: {failure}")))
             }
+        }
+    }
+
+    fn has_large_module(&self) -> bool {
+        matches!(
+            &self.message,
+            Message::Request { request: Request::Metadata(MetadataRequest::Change { change, .. }), .. }
+                if matches!(&**change, Change::Deploy { module, .. } if module.len() >= LARGE_MODULE_BYTES)
+        )
+    }
+
+    /// The time in which a module's upload makes progress counts toward no timeout.
+    fn record_upload_progress(&mut self, context: &Context<'_>) {
+        let Some(((since, previous_bytes), destination)) = self.upload.zip(self.destination) else {
+            return;
+        };
+        let queued_bytes = context.network.get_queued_bytes(destination.connection);
+        if queued_bytes < previous_bytes && context.network.is_established(destination.connection) {
+            let duration = context.now.duration_since(since);
+            (self.retry_time, self.deadline) =
+                (self.retry_time + duration, self.deadline + duration);
+            self.upload = Some((context.now, queued_bytes));
         }
     }
 
@@ -203,6 +229,7 @@ impl Requests {
             wait,
             destination: None,
             retry_time: now,
+            upload: None,
             failure_count: 0,
             last_error: None,
             retries_archive_errors,
@@ -273,6 +300,7 @@ impl Requests {
             }
         }
         let abandoned = self.sent.extract_if(.., |_, request| {
+            request.record_upload_progress(context);
             let check_time = request.retry_time.min(request.deadline);
             if context.now >= request.retry_time {
                 request.report_failure(context, None);
@@ -323,6 +351,8 @@ impl Requests {
             check_time = now + request.wait + timeout * (1 + request.failure_count.min(3));
             (request.destination, request.retry_time) = (Some(destination), check_time);
             let id = context.send_request(destination, Owner::Request, &mut request.message);
+            request.upload = (request.has_large_module())
+                .then(|| (now, context.network.get_queued_bytes(destination.connection)));
             self.sent.insert(id, request);
         } else {
             check_time = now + ROUTE_RETRY_INTERVAL;

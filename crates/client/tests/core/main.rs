@@ -15,8 +15,9 @@ use tailfold_client::{
     core::{FailureFlag, Recipient, ShardAppend, ShardSubscription, SubscriptionId},
 };
 use tailfold_protocol::{
-    AppId, Error, NodeId, Role,
+    AppId, Error, GroupId, NodeId, Role,
     message::Request,
+    metadata::{Change, MetadataRequest},
     records::{AppendBatch, AppendRecord},
     shard::{AppendResult, ShardRequest, SubscriptionStart},
 };
@@ -106,6 +107,27 @@ fn finds_the_leader_without_an_announcement() {
     model.core.submit_request(model.now, Recipient::Leader(SHARD), request, TIMEOUT, callback);
     model.run_for(TIMEOUT / 2);
     assert_eq!(response.try_recv(), Ok(true));
+}
+
+#[test]
+fn a_module_is_sent_once_and_times_out_only_without_progress() {
+    let mut model = start_model();
+    model.frozen_nodes = [true; 3];
+    let (module, (source_hash, limits, options)) = (vec![0; 1 << 20].into(), Default::default());
+    let change =
+        Box::new(Change::Deploy { app: "app".into(), module, source_hash, limits, options });
+    let request = MetadataRequest::Change { change_id: 1, actor: None, change, expected: None };
+    let (sender, response) = mpsc::channel();
+    let callback = Box::new(move |result: Result<_, _>| sender.send(result.is_ok()).unwrap());
+    let recipient = Recipient::Leader(GroupId::METADATA);
+    model.core.submit_request(model.now, recipient, Request::Metadata(request), TIMEOUT, callback);
+    for queued_bytes in (1..=3 * TIMEOUT.as_secs() as usize).rev() {
+        model.set_queued_bytes(queued_bytes);
+        model.run_for(Duration::from_secs(1));
+    }
+    assert_eq!((response.try_recv().ok(), model.count_unread_requests()), (None, 1));
+    model.run_for(2 * TIMEOUT);
+    assert_eq!(response.try_recv(), Ok(false));
 }
 
 #[test]

@@ -36,6 +36,7 @@ struct ModelNetwork {
     links: BTreeMap<ConnectionId, Link>,
     dialed: Vec<ConnectionId>,
     connection_count: u64,
+    queued_bytes: usize,
 }
 
 impl Network for ModelNetwork {
@@ -69,7 +70,7 @@ impl Network for ModelNetwork {
     }
 
     fn get_queued_bytes(&self, _connection: ConnectionId) -> usize {
-        0
+        self.queued_bytes
     }
 }
 
@@ -136,6 +137,15 @@ impl Model {
         for connection in links.map(|(id, _)| *id).filter(|_| is_announced).collect::<Vec<_>>() {
             self.send_message(connection, Message::Leaders(vec![(SHARD, self.term, self.leader)]));
         }
+    }
+
+    pub fn set_queued_bytes(&mut self, size_bytes: usize) {
+        self.network.queued_bytes = size_bytes;
+    }
+
+    pub fn count_unread_requests(&self) -> usize {
+        let messages = self.network.links.values().flat_map(|link| &link.requests);
+        messages.filter(|message| matches!(message, Message::Request { .. })).count()
     }
 
     pub fn break_connections(&mut self, index: u32) {
