@@ -6,6 +6,8 @@
 //! operator can abandon the cluster and restore again, or delete the source when the manual permits it.
 
 #[cfg(test)]
+mod added_archive_tests;
+#[cfg(test)]
 mod archive_tests;
 mod points;
 mod status;
