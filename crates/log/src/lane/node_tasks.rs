@@ -149,7 +149,7 @@ impl Lane {
         }
         let map = Some(lane.info.map.clone()).filter(|map| map.version != tasks.stored_map_version);
         let is_due = self.tick_count.is_multiple_of(DISK_CHECK_TICKS)
-            || lane.info.map.applications.len() > lane.info.node.get_stored_application_count();
+            || lane.info.has_unstored_application();
         if tasks.job.is_some() || !is_due {
             return Ok(());
         }

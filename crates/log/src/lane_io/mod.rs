@@ -40,6 +40,11 @@ pub struct LaneInfo {
 }
 
 impl LaneInfo {
+    /// Returns whether the cluster map has an application that the copy on disk lacks.
+    pub fn has_unstored_application(&self) -> bool {
+        self.map.applications.len() > self.node.get_stored_application_count()
+    }
+
     pub fn get_time_floor(&self) -> tailfold_protocol::Timestamp {
         self.node.time_floor.get_time(self.now.monotonic)
     }

@@ -320,7 +320,7 @@ impl Replica {
         }
         self.apply_pacing.tick();
         self.apply_stall.tick(&self.raft);
-        self.store_health.tick(self.host.get_store());
+        self.store_health.tick(self.host.get_store(), lane.has_unstored_application());
         self.tail_retention.tick(&self.raft, peers);
         self.membership.tick(&mut self.raft, lane, peers);
         for node in self.membership.list_nodes_to_notify(&self.raft, lane) {

@@ -18,14 +18,16 @@ pub struct StoreHealth {
 }
 
 impl StoreHealth {
-    pub fn tick(&mut self, store: &GroupStore) {
+    /// `has_unstored_application` says that the cluster map waits for the same disk, like a checkpoint.
+    pub fn tick(&mut self, store: &GroupStore, has_unstored_application: bool) {
         let previous_index = std::mem::replace(&mut self.durable_index, store.get_durable_index());
-        let is_waiting = store.has_pending_checkpoint() && previous_index == self.durable_index;
+        let is_waiting = has_unstored_application
+            || store.has_pending_checkpoint() && previous_index == self.durable_index;
         self.flush_wait_ticks = if is_waiting { self.flush_wait_ticks + 1 } else { 0 };
         self.impaired_ticks = if self.is_impaired(store) { self.impaired_ticks + 1 } else { 0 };
     }
 
-    /// Returns whether `store` has a damaged file or completes no checkpoint.
+    /// Returns whether `store` has a damaged file, or its disk completes no checkpoint or cluster map.
     pub fn is_impaired(&self, store: &GroupStore) -> bool {
         store.has_damage() || self.flush_wait_ticks >= FLUSH_TIMEOUT_TICKS
     }

@@ -42,3 +42,34 @@ fn a_failure_of_every_store_causes_no_election() {
         simulation.require_convergence()
     });
 }
+
+/// Makes only the writes of the cluster map fail, as on a failed disk whose stores are not due to seal.
+fn fail_cluster_map(simulation: &mut Simulation, node: NodeId) {
+    let path = Path::new(DATA_DIRECTORY).join("cluster-map.tmp");
+    simulation.world.get_host(node).disk.fail_path(&path, EIO);
+}
+
+#[test]
+fn a_leader_that_cannot_store_a_new_application_hands_over() {
+    run_scenario(3, 3, |simulation, nodes| {
+        fail_cluster_map(simulation, nodes[0]);
+        simulation.deploy_transfers_as("new")?;
+        simulation.run_for(7 * SECOND)?;
+        assert_ne!(simulation.get_leader(), nodes[0]);
+        simulation.world.get_host(nodes[0]).disk.resume();
+        simulation.require_convergence()
+    });
+}
+
+#[test]
+fn an_application_that_no_node_can_store_causes_no_election() {
+    run_scenario(3, 3, |simulation, nodes| {
+        let term = simulation.fetch_term(nodes[1])?;
+        nodes.iter().for_each(|node| fail_cluster_map(simulation, *node));
+        simulation.deploy_transfers_as("new")?;
+        simulation.run_for(20 * SECOND)?;
+        assert_eq!(simulation.fetch_term(nodes[1])?, term);
+        nodes.iter().for_each(|node| simulation.world.get_host(*node).disk.resume());
+        simulation.require_convergence()
+    });
+}
