@@ -77,6 +77,22 @@ pub(crate) struct ChainEnd {
     pub header: Option<BatchHeader>,
 }
 
+/// The beginning of a leader's history in this cluster.
+#[derive(Clone, Copy)]
+pub(crate) struct HistoryStart {
+    /// Of the first entry, or the default if that is unknown.
+    pub time: Timestamp,
+    /// The leader's current count.
+    pub override_count: u32,
+}
+
+impl HistoryStart {
+    /// An override can continue from a replica that has no entry.
+    fn excludes_batch(self, batch: &BatchHeader) -> bool {
+        batch.time < self.time && batch.override_count >= self.override_count
+    }
+}
+
 /// One group's objects in one cluster's archive. Every method that returns a `Result` blocks.
 #[derive(Clone, Copy)]
 pub(crate) struct Chain<'a> {
@@ -178,10 +194,23 @@ impl Chain<'_> {
 
     /// Like [`Self::find_end`], for a leader that knows of `known_count` batches. If the archive has
     /// lost the last of them, the index records its number, so that none is reused and every search
-    /// passes the gap.
-    pub(crate) fn find_end_from(&self, known_count: u64) -> Result<ChainEnd, StorageError> {
+    /// passes the gap. Fails if the backup is of another history than the one from `start`.
+    pub(crate) fn find_end_from(
+        &self,
+        known_count: u64,
+        start: HistoryStart,
+    ) -> Result<ChainEnd, StorageError> {
         let index = self.read_index()?;
         let end = self.find_end(index)?;
+        if let Some(last) = end.header.filter(|last| start.excludes_batch(last)) {
+            let reason = format!(
+                "it holds the backup of an earlier history, which this one would replace: the log \
+                 nodes started again from the directories of `init` at {}; stop them, and restore \
+                 that backup with `tailfold init --restore-from`",
+                start.time
+            );
+            return Err(StorageError::new_unavailable(&self.get_batch_name(last.number), reason));
+        }
         if end.batch_count >= known_count {
             return Ok(end);
         }

@@ -20,7 +20,7 @@ use xxhash_rust::xxh3::xxh3_64;
 use crate::{
     batch::{BatchHeader, StampedEntry, encode_batch},
     catalog::Registration,
-    chain::ChainEnd,
+    chain::{ChainEnd, HistoryStart},
     entry_buffer::EntryBuffer,
     maintainer::{JobContext, Maintenance},
     node::NodeBackup,
@@ -55,6 +55,8 @@ pub struct BackupTick<'a> {
     pub clock_time: Timestamp,
     /// Of the group's membership. A restore increases that of each shard.
     pub override_count: u32,
+    /// The time of the group's first entry in this cluster, if it is known.
+    pub first_entry_time: Option<Timestamp>,
     pub active_version: FormatVersion,
     /// The longest one of any voter, so that one node's outdated setting deletes nothing early.
     pub restore_window: Duration,
@@ -71,6 +73,11 @@ pub struct BackupTick<'a> {
 }
 
 impl BackupTick<'_> {
+    fn get_history_start(&self) -> HistoryStart {
+        let time = self.first_entry_time.unwrap_or_default();
+        HistoryStart { time, override_count: self.override_count }
+    }
+
     fn is_overridden_by(&self, batch: BatchHeader) -> bool {
         batch.override_count > self.override_count
     }
@@ -332,7 +339,8 @@ impl Uploader {
         match self.end {
             None => {
                 let (known, node) = (self.last_batch, tick.node.clone());
-                let may_create_marker = !tick.has_peer_seen_marker;
+                let (may_create_marker, start) =
+                    (!tick.has_peer_seen_marker, tick.get_history_start());
                 let find_end = move |context: &JobContext| {
                     let storage = context.get_storage();
                     if may_create_marker {
@@ -341,7 +349,7 @@ impl Uploader {
                         storage.verify_archive()
                     }?;
                     node.verify_shared_archive(storage)?;
-                    read_end(context, known)
+                    read_end(context, known, start)
                 };
                 (self.job, self.started_at) = (Some(JobContext::spawn_job(store, find_end)), now);
             }
@@ -409,7 +417,7 @@ impl Uploader {
         buffer: &EntryBuffer,
         ChainEnd { batch_count: number, header: previous }: ChainEnd,
     ) {
-        let (now, node) = (tick.now.monotonic, tick.node.clone());
+        let (now, node, start) = (tick.now.monotonic, tick.node.clone(), tick.get_history_start());
         let latest = buffer.get_last_entry().expect("a leader has recorded an entry");
         // The intervals vary, so that a node's groups do not compress their batches together.
         let percent =
@@ -464,7 +472,7 @@ impl Uploader {
                 || !chain.archive.insert_object(&chain.get_batch_name(number), object)?
             {
                 storage.verify_archive()?;
-                return read_end(context, previous);
+                return read_end(context, previous, start);
             }
             // After refused reads, a new run can have taken a number that has expired.
             let has_lost_objects = match continues_run {
@@ -472,10 +480,12 @@ impl Uploader {
                 false => chain.read_index()?.is_some_and(|index| index.recent_batch > number),
             };
             if has_lost_objects && chain.delete_late_batch(number)? {
-                return read_end(context, previous);
+                return read_end(context, previous, start);
             }
             let end = match has_lost_objects {
-                true => storage.verify_archive().and_then(|()| chain.find_end_from(number + 1))?,
+                true => storage
+                    .verify_archive()
+                    .and_then(|()| chain.find_end_from(number + 1, start))?,
                 false => ChainEnd { batch_count: number + 1, header: Some(header) },
             };
             Ok(JobOutput { end, inherited_bytes: None, has_lost_objects })
@@ -484,9 +494,13 @@ impl Uploader {
 }
 
 /// Finds the end of the chain, for a leader that has last seen the batch `known`. Blocks.
-fn read_end(context: &JobContext, known: Option<BatchHeader>) -> Result<JobOutput, StorageError> {
+fn read_end(
+    context: &JobContext,
+    known: Option<BatchHeader>,
+    start: HistoryStart,
+) -> Result<JobOutput, StorageError> {
     let chain = context.get_chain();
-    let end = chain.find_end_from(known.map_or(0, |batch| batch.number + 1))?;
+    let end = chain.find_end_from(known.map_or(0, |batch| batch.number + 1), start)?;
     let has_lost_objects = match end.header {
         last if last == known => false,
         Some(last) if known.is_none_or(|batch| batch.number < last.number) => {

@@ -178,6 +178,12 @@ pub trait Service: Send {
     /// format version 2, which has no backup.
     fn get_backup_time(&self) -> Option<Timestamp>;
 
+    /// Returns the time of the cluster's first entry, if the service still knows it. `origin` is the
+    /// restored time, or 0 for a cluster that started empty.
+    fn find_first_entry_time(&self, _origin: Timestamp) -> Option<Timestamp> {
+        None
+    }
+
     /// Returns whether `map` records a later override of `group` than the applied entries do, unless
     /// the log's `override_count` shows one that they have yet to record.
     fn is_superseded(&self, map: &ClusterMap, group: GroupId, override_count: u32) -> bool;

@@ -154,6 +154,10 @@ impl Service for Shard {
         (self.state.active_version >= FormatVersion::V2).then_some(self.state.time)
     }
 
+    fn find_first_entry_time(&self, origin: Timestamp) -> Option<Timestamp> {
+        self.state.history.find_time_gap(Timestamp(origin.0 + 1)).map(|gap| gap.end)
+    }
+
     fn is_superseded(&self, map: &ClusterMap, group: GroupId, override_count: u32) -> bool {
         let history = &self.state.history;
         override_count == history.get_override_count()

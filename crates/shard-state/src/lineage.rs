@@ -128,10 +128,15 @@ impl Lineage {
         self.time_gaps.push_back(Timestamp(previous_time.0 + 1)..time);
     }
 
+    /// Returns the retained period between two leaders' entries that contains `time`.
+    pub fn find_time_gap(&self, time: Timestamp) -> Option<&Range<Timestamp>> {
+        let index = self.time_gaps.partition_point(|gap| gap.end <= time);
+        self.time_gaps.get(index).filter(|gap| gap.contains(&time))
+    }
+
     /// Refuses the receipt of an input that a rewind has lost, because its offset can be reused.
     pub fn check_receipt(&self, offset: InputOffset, timestamp: Timestamp) -> Result<(), Error> {
-        let index = self.time_gaps.partition_point(|gap| gap.end <= timestamp);
-        if self.time_gaps.get(index).is_some_and(|gap| gap.contains(&timestamp)) {
+        if self.find_time_gap(timestamp).is_some() {
             return Err(Error::InputLost { offset, timestamp });
         }
         Ok(())

@@ -48,6 +48,7 @@ impl Leader {
             cluster_time: time,
             clock_time: time,
             override_count: 0,
+            first_entry_time: None,
             active_version: FormatVersion::LATEST,
             restore_window: Duration::from_hours(1),
             shard_count: 1,

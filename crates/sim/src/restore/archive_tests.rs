@@ -440,32 +440,62 @@ fn the_backup_continues_after_the_survivor_of_an_override_loses_its_disk() {
 
 #[test]
 fn reinstalled_nodes_start_no_second_history_over_the_backup() {
-    check_reinstalled_nodes(false);
+    let mut simulation = start_simulation(|_| ());
+    let expected = simulation.reinstall_log_nodes(false);
+    assert!(simulation.get_bucket().copy_objects() == expected, "the backup has changed");
 }
 
 #[test]
-#[should_panic(expected = "check: ReplicaAgreement")]
-fn reinstalled_nodes_start_no_second_history_during_an_outage() {
-    check_reinstalled_nodes(true);
+fn nodes_that_are_reinstalled_during_an_outage_do_not_replace_the_backup() {
+    for is_restored in [false, true] {
+        let mut simulation = start_simulation(|_| ());
+        if is_restored {
+            simulation.traffic.next_operation_at = None;
+            simulation.verify_histories().unwrap();
+            simulation.wait_for_backup();
+            let bucket = Bucket::new(simulation.get_bucket().copy_objects(), 0);
+            let restore = prepare_restore(&bucket, None).unwrap();
+            let point = simulation.check_restore(&bucket, restore).unwrap();
+            simulation.create_restored_cluster(point).unwrap();
+            simulation.get_bucket().lock_faults().blocks_copies = false;
+            simulation.start_restored_service().unwrap();
+        }
+        let bucket = Bucket::new(simulation.reinstall_log_nodes(true), 0);
+        let expected_time = prepare_restore(&bucket, None).unwrap().config.time;
+        let bucket = Bucket::new(simulation.get_bucket().copy_objects(), 0);
+        let restore = prepare_restore(&bucket, None).unwrap();
+        assert_eq!(restore.config.time, expected_time, "is_restored={is_restored}");
+        simulation.check_restore(&bucket, restore).unwrap();
+        let backup = simulation.request_backup(BackupRequest::GetStatus).unwrap();
+        let error = backup.find_error().unwrap_or_default();
+        assert!(error.contains("--restore-from"), "{backup:?}");
+    }
 }
 
-fn check_reinstalled_nodes(has_outage: bool) {
-    let mut simulation = start_simulation(|_| ());
-    simulation.traffic.next_operation_at = None;
-    simulation.wait_for_backup();
-    let nodes = simulation.world.list_nodes(Role::Log);
-    nodes.iter().for_each(|node| simulation.world.kill_process(*node));
-    let expected = simulation.get_bucket().copy_objects();
-    simulation.set_archive_outage(has_outage);
-    for node in nodes {
-        let disk = &mut simulation.world.get_host(node).disk;
-        *disk = Default::default();
-        tailfold_log::write_bootstrap_marker(disk, DATA_DIRECTORY.as_ref()).unwrap();
-        simulation.start_node(node).unwrap();
+impl Simulation {
+    /// Starts every log node from the directory of `init`, and returns the earlier objects.
+    fn reinstall_log_nodes(&mut self, has_outage: bool) -> Objects {
+        self.traffic.next_operation_at = None;
+        self.wait_for_backup();
+        let nodes = self.world.list_nodes(Role::Log);
+        nodes.iter().for_each(|node| self.world.kill_process(*node));
+        let objects = self.get_bucket().copy_objects();
+        if has_outage {
+            // The nodes cannot tell that they are no new cluster, so their terms and indexes start again.
+            self.run_for(MAX_STALL).unwrap();
+            self.world.monitor = Default::default();
+        }
+        self.set_archive_outage(has_outage);
+        for node in nodes {
+            let disk = &mut self.world.get_host(node).disk;
+            *disk = Default::default();
+            tailfold_log::write_bootstrap_marker(disk, DATA_DIRECTORY.as_ref()).unwrap();
+            self.start_node(node).unwrap();
+        }
+        self.set_archive_outage(false);
+        self.run_for(MAX_STALL).unwrap();
+        objects
     }
-    simulation.set_archive_outage(false);
-    simulation.run_for(MAX_STALL).unwrap();
-    assert!(simulation.get_bucket().copy_objects() == expected, "the backup has changed");
 }
 
 #[test]
