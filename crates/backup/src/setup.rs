@@ -47,13 +47,17 @@ impl NodeArchives<'_> {
     }
 }
 
-/// Sends no request.
+/// Sends no request. A source that cannot be opened, as without credentials, refuses each read, because
+/// a cluster that has copied it no longer needs it.
 pub fn open_sources(
     opener: &dyn ArchiveOpener,
     restore: &RestoreConfig,
 ) -> Result<Sources, StorageError> {
-    let open_source = |RestoreSource { cluster_id, archive }: &RestoreSource| {
-        opener.open_archive(archive, cluster_id).map(SourceArchive::new)
+    let open_source = |RestoreSource { cluster_id, archive }: &RestoreSource| match opener
+        .open_archive(archive, cluster_id)
+    {
+        Err(StorageError::InvalidArchiveConfig(reason)) => Ok(SourceArchive::new_refusing(reason)),
+        result => result.map(SourceArchive::new),
     };
     let archives = restore.sources.iter().map(open_source).collect::<Result<_, _>>()?;
     Ok(Sources::new(restore.time, archives))

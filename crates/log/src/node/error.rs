@@ -59,8 +59,8 @@ pub enum NodeError {
     #[error("cannot restore {}: {cause}", group.describe_group())]
     Restore { group: GroupId, cause: Box<RestoreError> },
     #[error(
-        "the source of the restore holds no backup, the archive is unavailable, and no peer runs the \
-         restored cluster; mount the source, or check the credentials"
+        "the source of the restore holds no backup of the restored time, no archive is available, and \
+         no peer runs the restored cluster; mount the source, or check the credentials"
     )]
     MissingSource,
     #[error(

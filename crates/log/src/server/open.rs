@@ -3,11 +3,11 @@
 use std::{collections::BTreeMap, sync::Arc};
 
 use rand::{RngExt, SeedableRng, rngs::Xoshiro256PlusPlus};
-use tailfold_backup::list_backed_up_groups;
+use tailfold_backup::{RestoreError, list_backed_up_groups};
 use tailfold_consensus::HardState;
 use tailfold_protocol::{GroupId, LaneId, Role, cluster::ClusterMap, replication::ReplicaId};
 use tailfold_storage::{
-    Storage,
+    Archive, Sources, Storage,
     wal::{Recovery, Wal, WalError},
 };
 
@@ -51,9 +51,6 @@ fn is_initial_node(
     directory: &DataDirectory,
     storage: &Storage,
 ) -> Result<Option<bool>, NodeError> {
-    if !directory.has_bootstrap_marker()? {
-        return Ok(Some(false));
-    }
     let is_retired = storage.has_retired_source()?;
     if is_retired != Some(false) {
         tracing::warn!(
@@ -64,6 +61,15 @@ fn is_initial_node(
         directory.remove_bootstrap_marker()?;
     }
     Ok(is_retired.map(|is_retired| !is_retired))
+}
+
+/// Returns whether a restore has failed because its source has expired the restored time or is deleted.
+fn has_source_expired(error: &NodeError, storage: &Storage) -> bool {
+    let NodeError::Restore { cause, .. } = error else { return false };
+    let lacks_marker =
+        |sources: &Sources| <dyn Archive>::require_marker(&sources.archives[0]).is_err();
+    matches!(**cause, RestoreError::TooEarly { .. })
+        || storage.get_sources().is_some_and(lacks_marker)
 }
 
 /// Returns the replicas that a new cluster places on this node. Omits the groups that have a backup:
@@ -111,12 +117,17 @@ pub fn open_node(
     let mut groups: BTreeMap<_, _> =
         directory.list_groups()?.into_iter().map(|group| (group, None)).collect();
     let (mut initial_records, mut initial_groups) = (Vec::new(), Vec::new());
-    let is_initial = match recovery.groups.is_empty() {
-        true => is_initial_node(&directory, &resources.storage)?,
-        false => Some(false),
+    let new_groups = match recovery.groups.is_empty() && directory.has_bootstrap_marker()? {
+        true => list_initial_groups(&config, &resources.storage),
+        false => Vec::new(),
+    };
+    // A node that has no group to restore does not need the source.
+    let is_initial = match new_groups.is_empty() {
+        true => Some(false),
+        false => is_initial_node(&directory, &resources.storage)?,
     };
     if is_initial == Some(true) {
-        for (group, stored) in list_initial_groups(&config, &resources.storage) {
+        for (group, stored) in new_groups {
             initial_records.push(stored.build_record(group));
             initial_groups.push(group);
             groups.insert(group, Some((stored, Vec::new())));
@@ -129,17 +140,25 @@ pub fn open_node(
     }
 
     let node = Arc::new(NodeState::new(config, &resources, directory, wal));
-    if is_initial.is_none() {
-        node.set_awaiting_cluster(true);
-        // An interrupted restore can have left directories.
-        groups.clear();
-    }
     node.publish_map(&map);
     node.record_stored_map(&map);
     node.measure_disk_space()?;
     // The initial records make the stores count as replicas, so every store is complete and durable
     // first. A start that ends before those records are durable restores all groups again.
-    restore_groups(&node, &initial_groups)?;
+    let is_awaiting_cluster = match restore_groups(&node, &initial_groups) {
+        // Without an archive, only a peer can show that the cluster no longer needs its source.
+        Err(error) if !node.storage.has_archive() && has_source_expired(&error, &node.storage) => {
+            tracing::warn!(%error, "the replicas join their peers");
+            true
+        }
+        result => result.map(|()| is_initial.is_none())?,
+    };
+    if is_awaiting_cluster {
+        node.set_awaiting_cluster(true);
+        // An interrupted restore can have left directories.
+        groups.clear();
+        initial_records.clear();
+    }
     let mut random = Xoshiro256PlusPlus::seed_from_u64(resources.seed);
     let mut lanes = Vec::new();
     for (id, executor) in (0..).map(LaneId).zip(resources.executors) {

@@ -69,13 +69,25 @@ pub(crate) enum SearchOrder {
 /// Refuses every change, so that no defect elsewhere can damage a source.
 #[derive(Clone)]
 pub struct SourceArchive {
-    archive: Arc<dyn Archive>,
+    /// The error is the reason for which the archive cannot be opened.
+    archive: Result<Arc<dyn Archive>, String>,
     retry_timeout: Duration,
 }
 
 impl SourceArchive {
     pub fn new(archive: Arc<dyn Archive>) -> Self {
-        Self { archive, retry_timeout: Duration::ZERO }
+        Self { archive: Ok(archive), retry_timeout: Duration::ZERO }
+    }
+
+    /// Returns a source that refuses each read with `reason`.
+    pub fn new_refusing(reason: String) -> Self {
+        Self { archive: Err(reason), retry_timeout: Duration::ZERO }
+    }
+
+    fn get_archive(&self) -> io::Result<&dyn Archive> {
+        let convert_error =
+            |reason: &String| io::Error::new(ErrorKind::PermissionDenied, reason.clone());
+        self.archive.as_deref().map_err(convert_error)
     }
 
     /// Makes each read outlast a short outage, for a caller that would otherwise start again.
@@ -112,7 +124,7 @@ impl Archive for SourceArchive {
     fn read_range(&self, name: &str, range: Range<u64>) -> io::Result<Bytes> {
         let mut total_delay = Duration::ZERO;
         loop {
-            let result = self.archive.read_range(name, range.clone());
+            let result = self.get_archive()?.read_range(name, range.clone());
             let Err(error) = &result else { return result };
             if total_delay >= self.retry_timeout || is_refusal(error) {
                 return result;
@@ -128,7 +140,7 @@ impl Archive for SourceArchive {
     }
 
     fn read_entity_tag(&self, name: &str) -> io::Result<String> {
-        self.archive.read_entity_tag(name)
+        self.get_archive()?.read_entity_tag(name)
     }
 
     fn delete_object(&self, _: &str) -> io::Result<()> {
@@ -136,7 +148,7 @@ impl Archive for SourceArchive {
     }
 
     fn has_request_latency(&self) -> bool {
-        self.archive.has_request_latency()
+        self.archive.as_ref().is_ok_and(|archive| archive.has_request_latency())
     }
 }
 

@@ -511,3 +511,37 @@ async fn a_reinstalled_node_joins_a_restored_cluster_without_its_source_and_its_
     };
     wait_until("the node has joined its peers", has_joined).await.unwrap();
 }
+
+#[tokio::test]
+async fn a_node_of_a_restored_cluster_starts_after_the_store_of_its_source_is_retired() {
+    for has_archive in [true, false] {
+        let ((mut fixture, source), archive) = (start_fixture().await, tempdir().unwrap());
+        wait_for_backup(&fixture).await;
+        let config = has_archive.then(|| create_directory_archive(archive.path()));
+        fixture.restore_cluster(None, config).await;
+        if has_archive {
+            wait_until_independent(&fixture).await;
+        }
+        let has_copies = async || {
+            fixture.run_command("status --json", "").await.parse_json()["remote_file_count"] == 0
+        };
+        wait_until("every file is copied", has_copies).await.unwrap();
+        let node = NodeId::new(Role::Log, 2);
+        fixture.cluster.kill_node(node).unwrap();
+        let config = fixture.cluster.get_config(node).unwrap().clone();
+        // No client can be created for this URL, as for S3 without credentials.
+        let text = fs::read_to_string(config.get_path()).unwrap();
+        let source_url = create_directory_archive(source.path()).url;
+        assert!(text.contains(&source_url), "{text}");
+        fs::write(config.get_path(), text.replace(&source_url, "retired://store")).unwrap();
+        fs::remove_dir_all(&config.data_dir).unwrap();
+        tailfold_log::prepare_data_directory(&config).unwrap();
+
+        fixture.cluster.start_node(node, &[]).unwrap();
+        let has_joined = async || {
+            !config.data_dir.join("bootstrap").exists()
+                && fixture.run_command("status --check --nodes-only", "").await.status == 0
+        };
+        wait_until("the node has joined its peers", has_joined).await.unwrap();
+    }
+}
