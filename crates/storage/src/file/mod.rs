@@ -149,6 +149,9 @@ pub(crate) struct StoredFile {
     directory: OnceLock<Arc<Directory>>,
     #[serde(skip)]
     damage: OnceLock<String>,
+    /// Replaces `damage` while the file is remote. A verified copy ends it.
+    #[serde(skip)]
+    remote_damage: OnceLock<String>,
     /// Whether the damage is the loss of the archived segment to which this stub belongs.
     #[serde(skip)]
     is_object_missing: AtomicBool,
@@ -170,6 +173,7 @@ impl StoredFile {
             hash,
             directory,
             damage,
+            remote_damage: OnceLock::new(),
             is_object_missing,
             remote_name,
             is_fetched,
@@ -183,6 +187,7 @@ impl StoredFile {
 
     pub fn mark_fetched(&self) {
         self.is_fetched.store(true, Ordering::Release);
+        self.get_directory().has_changed.store(true, Ordering::Release);
     }
 
     pub fn get_remote_name(&self) -> Option<&str> {
@@ -209,13 +214,17 @@ impl StoredFile {
     }
 
     pub fn get_damage(&self) -> Option<&str> {
-        self.damage.get().map(String::as_str)
+        self.select_damage().get().map(String::as_str)
+    }
+
+    fn select_damage(&self) -> &OnceLock<String> {
+        if self.is_remote() { &self.remote_damage } else { &self.damage }
     }
 
     /// Marks the file for repair and returns the error that describes the damage.
     pub fn report_damage(&self, reason: impl ToString) -> StorageError {
         let error = StorageError::new_corrupt(&self.get_path(), reason);
-        if self.damage.set(error.to_string()).is_ok() {
+        if self.select_damage().set(error.to_string()).is_ok() {
             tracing::error!(%error, "detected a damaged file");
             metrics::counter!("tailfold_corrupt_files_total").increment(1);
             self.get_directory().has_changed.store(true, Ordering::Release);

@@ -4,6 +4,7 @@
 
 use std::{collections::BTreeMap, path::Path, sync::Arc};
 
+use rand::seq::SliceRandom;
 use tailfold_protocol::{GroupId, LogIndex};
 
 use super::{
@@ -86,9 +87,10 @@ impl GroupStore {
     pub(super) fn start_file_fetch(&mut self) -> Option<()> {
         self.manifest.remote_files.as_ref()?;
         let Some(file) = select_remote_file(&self.manifest).cloned() else {
-            if self.count_remote_files() == 0 {
-                self.edit_manifest(|manifest| manifest.remote_files = None);
+            if self.count_remote_files() > 0 {
+                return self.retry_damaged_files();
             }
+            self.edit_manifest(|manifest| manifest.remote_files = None);
             return None;
         };
         let manifest = self.manifest.clone();
@@ -102,6 +104,27 @@ impl GroupStore {
                         drop(FileReader::new(other, WriteMode::Buffered).read_range(0..1, 0));
                     }
                     Err(error)
+                }
+                result => result.map(|()| Box::new(|_: &mut Self| ()) as Completion),
+            }
+        })
+    }
+
+    /// Fetches the remote files although they were damaged, because an operator can put an object back.
+    /// The order is random, so that one that stays damaged starves no other.
+    fn retry_damaged_files(&mut self) -> Option<()> {
+        let remote_files = self.manifest.list_files().filter(|file| file.is_remote());
+        let mut files: Vec<_> = remote_files.cloned().collect();
+        files.shuffle(&mut self.scheduler.random);
+        let delay = self.directory.storage.config.scrub_interval;
+        self.spawn_archive_job(Task::FetchFiles, move || {
+            let result = files.iter().try_for_each(|file| {
+                check_free_space(file.get_directory(), [file].into_iter())?;
+                fetch_file(file)
+            });
+            match result {
+                Err(StorageError::DamagedObject { .. }) => {
+                    Ok(Box::new(move |store| store.scheduler.delay_task(Task::FetchFiles, delay)))
                 }
                 result => result.map(|()| Box::new(|_: &mut Self| ()) as Completion),
             }

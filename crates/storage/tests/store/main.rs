@@ -7,6 +7,7 @@ mod full_disk;
 mod input_outputs;
 mod model;
 mod replica;
+mod sources;
 mod workloads;
 
 use std::{path::Path, sync::Arc, time::Duration};
