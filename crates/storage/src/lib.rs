@@ -20,6 +20,7 @@ mod record;
 mod record_sources;
 mod segment;
 mod slots;
+mod space_reserve;
 mod store;
 mod tail_table;
 pub mod wal;

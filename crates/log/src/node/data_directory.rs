@@ -4,6 +4,7 @@
 //! identity      the node and cluster that the directory belongs to, and the location of its WAL
 //! bootstrap     present from `init` until the initial replicas are durable
 //! cluster-map   the newest map that the node has seen
+//! trim-reserve  space that a trim frees for itself on a full disk
 //! wal/          the write-ahead log of all groups, unless `wal_dir` is set
 //! groups/ID/    the store of one shard, or of `metadata`
 //! ```

@@ -32,6 +32,8 @@ use crate::{
 const CACHE_MEMORY_PERCENT: usize = 6;
 const KEY_FILTER_MEMORY_PERCENT: usize = 25;
 const CONNECTION_MEMORY_PERCENT: usize = 20;
+/// Lets a trim start after another program has taken the last byte of the disk.
+const TRIM_RESERVE_BYTES: u64 = 32 << 20;
 
 /// Prepares the data directory of one of a new cluster's initial log nodes.
 pub fn prepare_data_directory(config: &NodeConfig) -> Result<(), NodeError> {
@@ -63,7 +65,11 @@ fn create_storage(
         archive: config.archive.as_ref(),
         restore: config.restore.as_ref(),
     };
-    Ok(archives.create_storage(store_config, open_data_file_system())?)
+    let (storage, registration) = archives.create_storage(store_config, open_data_file_system())?;
+    Ok((
+        storage.with_space_reserve(config.data_dir.join("trim-reserve"), TRIM_RESERVE_BYTES),
+        registration,
+    ))
 }
 
 /// Runs a log node until SIGINT or SIGTERM, or until a lane fails.
@@ -101,6 +107,8 @@ pub fn run_node(config: NodeConfig) -> Result<(), NodeError> {
         .for_each(|event_loop| event_loop.set_memory_budget(connection_memory.clone()));
     let pools = JobPools::new();
     let (storage, registration) = create_storage(&config, &memory)?;
+    let reserve_storage = storage.clone();
+    let spare_bytes = log_config.replication.min_available_bytes;
     let resources = Resources {
         file_system: open_data_file_system(),
         mark_file_system: Arc::new(OsFileSystem),
@@ -118,8 +126,22 @@ pub fn run_node(config: NodeConfig) -> Result<(), NodeError> {
         open_node(log_config, resources)?.into_iter().map(std::thread::spawn).collect();
     let results = threads.into_iter().map(|thread| thread.join().expect("recovery does not panic"));
     let lanes = results.collect::<Result<Vec<_>, _>>()?;
+    (std::thread::Builder::new().name("reserve".into()))
+        .spawn(move || maintain_trim_reserve(&reserve_storage, spare_bytes))
+        .map_err(TransportError::map_system("starting the reserve thread"))?;
     tracing::info!(node = %config.id, address = config.listen_address, "log node started");
     run_lanes(event_loops, lanes, &handles)
+}
+
+/// Allocates the reserve again once a trim has used it and freed space.
+fn maintain_trim_reserve(storage: &Storage, spare_bytes: u64) {
+    const CHECK_INTERVAL: Duration = Duration::from_secs(5);
+    loop {
+        if let Err(error) = storage.allocate_space_reserve(spare_bytes) {
+            tracing::debug!(%error, "cannot reserve disk space for trims");
+        }
+        std::thread::sleep(CHECK_INTERVAL);
+    }
 }
 
 /// Charges the resident memory that nothing else does, such as that of jobs and of the allocator.

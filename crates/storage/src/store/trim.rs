@@ -70,7 +70,11 @@ impl GroupStore {
             && self.manifest.version >= FormatVersion::V3
             && !compaction.should_archive_expired;
         let job = move || -> Result<Completion, StorageError> {
-            match trim_segments(&inputs, &read_faults()?) {
+            let result = trim_segments(&inputs, &read_faults()?);
+            if result.as_ref().is_err_and(is_disk_full) {
+                inputs[0].file.get_directory().storage.release_space_reserve();
+            }
+            match result {
                 Err(error) if can_convert && is_disk_full(&error) => {
                     Ok(Box::new(move |store| store.convert_to_bases(&inputs, expired_objects)))
                 }
@@ -133,7 +137,11 @@ impl GroupStore {
         let (index, bases) = (find_base(file_id)?, bases.to_vec());
         let read_faults = self.prepare_fault_read();
         self.scheduler.spawn_job(Task::Trim, JobClass::Maintenance, move || {
-            let compacted = compact_base(&bases, index, &read_faults()?)?;
+            let compacted = compact_base(&bases, index, &read_faults()?);
+            if compacted.as_ref().is_err_and(is_disk_full) {
+                bases[index].file.get_directory().storage.release_space_reserve();
+            }
+            let compacted = compacted?;
             Ok(Box::new(move |store| {
                 let compaction = &mut store.base_compaction;
                 compaction.queue.retain(|other| *other != file_id);

@@ -4,13 +4,17 @@ use std::sync::{Arc, atomic::Ordering};
 
 use rand::RngExt;
 use tailfold_protocol::{GroupId, version::FormatVersion};
-use tailfold_storage::inspect_store;
+use tailfold_storage::{
+    Storage,
+    fs::{FileSystem, MemoryFileSystem},
+    inspect_store,
+};
 
 use crate::{
     SHORT_HORIZON,
     check::check_replica,
     model::Model,
-    replica::{DIRECTORY, MemoryArchive, Replica},
+    replica::{DIRECTORY, MemoryArchive, Replica, create_config},
 };
 
 const FREE_BYTES: u64 = 40 << 10;
@@ -138,4 +142,32 @@ fn makes_space_for_a_trim_of_archived_segments_by_archiving_the_local_ones() {
 fn trims_archived_segments_on_a_disk_that_is_full_of_stubs() {
     let (_, replica) = expire_archived_history(FormatVersion::V4, 0);
     assert!(replica.list_files("stub").is_empty(), "the trim has not run");
+}
+
+#[test]
+fn frees_expired_records_on_a_disk_without_a_free_byte() {
+    let create_storage = |disk: Arc<MemoryFileSystem>| {
+        Storage::new(create_config(), disk).with_space_reserve("/reserve".into(), 2 * FREE_BYTES)
+    };
+    let mut replica = Replica::with_storage(create_storage);
+    replica.disk.create_directory("/".as_ref()).unwrap();
+    replica.store.get_storage().allocate_space_reserve(0).unwrap();
+    let mut model = Model::new(0, 12, 100 * SHORT_HORIZON);
+    model.version = FormatVersion::V4;
+    model.append_random_entries(3_000);
+    model.append_seal(std::time::Duration::ZERO);
+    replica.follow_log(&model);
+    let initial_bytes = sum_segment_bytes(&replica);
+    replica.disk.set_capacity_bytes(Some(replica.disk.get_used_bytes()));
+    model.append_seal(1_000 * SHORT_HORIZON);
+    replica.apply_log(&model);
+    for _ in 0..3_000 {
+        replica.run_job().unwrap();
+    }
+    let final_bytes = sum_segment_bytes(&replica);
+    assert!(
+        final_bytes < initial_bytes / 2,
+        "initial_bytes={initial_bytes}, final_bytes={final_bytes}"
+    );
+    check_replica(&replica, &model).unwrap();
 }
