@@ -16,4 +16,15 @@ cursor after a comma was rejected, because a truncation at the comma would be va
 has no record of the epochs that it discards, so only the cursor can hold them, and their size grows with shards times
 rewinds. An encoding can only move that limit. `keeps_the_epochs_of_several_rewinds_for_many_shards` is expected to fail.
 
+Each start time is now stored as its difference from the previous shard's, and each first sequence as its difference from the
+previous epoch's. With 50 million outputs for each shard between restores, this many restores fit:
+
+| Shards | 48 | 64 | 96 | 128 | 192 |
+|---|---|---|---|---|---|
+| Before | 6 | 4 | 2 | 1 | 0 |
+| After | At least 7 | At least 7 | 4 | 2 | 0 |
+
+The simulator also repeated outputs with two shards, after more than 8 epochs. A position now names 32.
+`keeps_the_epochs_of_seven_restores_for_64_busy_shards` tests the encoding.
+
 **Test.** `has_the_format_of_the_previous_release_after_a_rewind`.

@@ -9,7 +9,7 @@ use std::{collections::BTreeMap, fmt, str::FromStr};
 use base64::{Engine, engine::general_purpose::URL_SAFE_NO_PAD};
 use serde::{Deserialize, Serialize};
 use tailfold_protocol::{
-    AppId, Error, GroupId, OutputSequence, codec,
+    AppId, Error, GroupId, OutputSequence, Timestamp, codec,
     history::{BranchId, Epoch, OutputPosition},
 };
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
@@ -102,17 +102,6 @@ impl Cursor {
             .all(|(shard, position)| self.positions.get(shard) >= Some(position))
     }
 
-    /// Subtracts the start time of each shard's last epoch from its sequence, which includes that
-    /// time. The difference has a shorter encoding. A second call restores the times.
-    fn toggle_relative_times(mut self) -> Self {
-        for (shard, epochs) in &mut self.epochs {
-            if let (Some(sequence), Some(last)) = (self.positions.get(shard), epochs.last_mut()) {
-                last.started_at.0 = sequence.0.cast_signed().wrapping_sub(last.started_at.0);
-            }
-        }
-        self
-    }
-
     /// Also covers the positions, because release 0.3 moves them and keeps the epochs.
     fn compute_epochs_checksum(&self, content: &[u8]) -> [u8; 4] {
         compute_checksum(&codec::encode_value(&(&self.positions, &self.histories, content)))
@@ -120,7 +109,7 @@ impl Cursor {
 
     /// Keeps the last `max_epoch_count` epochs of each shard, and the default one if it is next.
     fn encode_epochs(&self, max_epoch_count: usize) -> Vec<BranchId> {
-        let mut all_epochs = self.clone().toggle_relative_times().epochs;
+        let mut all_epochs = self.epochs.clone();
         for epochs in all_epochs.values_mut() {
             let excess_count = epochs.len().saturating_sub(max_epoch_count);
             if epochs[..excess_count] != [Epoch::default()] {
@@ -128,7 +117,9 @@ impl Cursor {
             }
         }
         let lists = self.positions.keys().map(|id| all_epochs.remove(id).unwrap_or_default());
-        let mut bytes = codec::encode_value(&(EPOCHS_MARKER, lists.collect::<Vec<_>>()));
+        let mut times = RecentTimes::default();
+        let lists = Vec::from_iter(lists.map(|epochs| times.subtract_epochs(&epochs)));
+        let mut bytes = codec::encode_value(&(EPOCHS_MARKER, lists));
         bytes.extend(self.compute_epochs_checksum(&bytes));
         let padding = vec![0; bytes.len().next_multiple_of(size_of::<BranchId>()) - bytes.len()];
         ([padding, bytes].concat().chunks(size_of::<BranchId>()))
@@ -144,7 +135,9 @@ impl Cursor {
         if self.compute_epochs_checksum(content) != *checksum {
             return None;
         }
-        let (_, lists): (u8, Vec<Vec<Epoch>>) = codec::decode_value(content).ok()?;
+        let (_, lists): (u8, Vec<RelativeEpochs>) = codec::decode_value(content).ok()?;
+        let mut times = RecentTimes::default();
+        let lists = lists.into_iter().map(|relative| times.restore_epochs(relative));
         let pairs = self.positions.keys().copied().zip(lists);
         Some(pairs.filter(|(_, epochs)| !epochs.is_empty()).collect())
     }
@@ -176,10 +169,46 @@ impl Cursor {
                     cursor.histories.extract_if(.., |id, _| !cursor.positions.contains_key(id));
                 let words: Vec<_> = unused.map(|(_, word)| word).collect();
                 cursor.epochs = cursor.decode_epochs(&words).unwrap_or_default();
-                Some(cursor.toggle_relative_times())
+                Some(cursor)
             }
             _ => None,
         }
+    }
+}
+
+/// Whether a shard's first epoch is the default, and the differences of each further one: of its start
+/// time from [`RecentTimes`], and of its first sequence from the preceding epoch's.
+type RelativeEpochs = (bool, Vec<(i64, i64)>);
+
+/// The start times of the preceding shards' epochs, latest epoch first. A restore starts an epoch in
+/// all shards within seconds.
+#[derive(Default)]
+struct RecentTimes(BTreeMap<usize, i64>);
+
+impl RecentTimes {
+    fn subtract_epochs(&mut self, epochs: &[Epoch]) -> RelativeEpochs {
+        let later = epochs.strip_prefix(&[Epoch::default()]).unwrap_or(epochs);
+        let mut previous = 0;
+        let differences = later.iter().zip((0..later.len()).rev()).map(|(epoch, age)| {
+            let (time, sequence) = (epoch.started_at.0, epoch.first_sequence.0.cast_signed());
+            let recent = self.0.insert(age, time).unwrap_or_default();
+            (
+                time.wrapping_sub(recent),
+                sequence.wrapping_sub(std::mem::replace(&mut previous, sequence)),
+            )
+        });
+        (later.len() < epochs.len(), differences.collect())
+    }
+
+    fn restore_epochs(&mut self, (has_default, differences): RelativeEpochs) -> Vec<Epoch> {
+        let (mut sequence, ages) = (0u64, (0..differences.len()).rev());
+        let later = differences.into_iter().zip(ages).map(|((time_step, sequence_step), age)| {
+            let time = self.0.entry(age).or_default();
+            (*time, sequence) =
+                (time.wrapping_add(time_step), sequence.wrapping_add_signed(sequence_step));
+            Epoch { started_at: Timestamp(*time), first_sequence: OutputSequence(sequence) }
+        });
+        has_default.then(Epoch::default).into_iter().chain(later).collect()
     }
 }
 
@@ -215,8 +244,6 @@ impl FromStr for Cursor {
 
 #[cfg(test)]
 mod tests {
-    use tailfold_protocol::Timestamp;
-
     use super::*;
 
     fn create_cursor(positions: [u64; 3]) -> Cursor {
@@ -309,6 +336,24 @@ mod tests {
             let length = create_rewound_cursor(shard_count, rewind_count).to_string().len();
             assert!(length <= MAX_TEXT_LENGTH, "shard_count={shard_count} length={length}");
         }
+    }
+
+    #[test]
+    fn keeps_the_epochs_of_seven_restores_for_64_busy_shards() {
+        let mut cursor = Cursor::new("cluster", AppId(1), "");
+        for shard in 0..64u32 {
+            let restores = (1..=7u64).map(|index| {
+                let jitter = xxh3_64_with_seed(&shard.to_le_bytes(), index);
+                let micros = (1 << 51) + (index << 40) + jitter % 1_000_000;
+                let first_sequence = OutputSequence(index * 50_000_000 + jitter % 40_000_000);
+                Epoch { started_at: Timestamp(micros.cast_signed()), first_sequence }
+            });
+            let epochs: Vec<_> = [Epoch::default()].into_iter().chain(restores).collect();
+            let sequence = epochs[7].first_sequence + epochs[7].started_at.get_unsigned_micros();
+            let history = Some(BranchId::default());
+            cursor.set_position(GroupId(shard), OutputPosition { sequence, history, epochs });
+        }
+        assert!(cursor.to_string().parse() == Ok(cursor), "the text lost epochs");
     }
 
     #[test]

@@ -27,7 +27,7 @@ use tailfold_protocol::{
 /// From format version 4, older gaps are kept too until they precede the horizon.
 const MAX_TIME_GAP_COUNT: usize = 64;
 /// A position that shares none of its epochs with this history resumes at the first output.
-const MAX_POSITION_EPOCH_COUNT: usize = 8;
+const MAX_POSITION_EPOCH_COUNT: usize = 32;
 
 #[derive(Debug, Default, Serialize, Deserialize)]
 pub struct Lineage {
