@@ -1,4 +1,4 @@
-# A second import after the key lifetime saves its lines again (open)
+# A second import after the key lifetime saved its lines again
 
 **Found by** a reading of journal/repeated-appends.md, and then reproduced.
 
@@ -6,8 +6,16 @@
 
 **Cause.** An expired key is indistinguishable from an unused one.
 
-**Fix.** None. Comparing the file with the stored inputs was considered: the same lines under another prefix leave the
-same inputs and must be saved, and a producer token cannot read inputs. Only keeping the keys tells the cases apart,
-which is what `idempotency_key_lifetime` sets.
+**Fix.** From format version 4, a run first records the hash of its prefix and first record in that record's shard. A later run
+with that hash is refused if the entry precedes the key lifetime, its first key is unused, and the workload has received an input
+since. Comparing the file with the stored inputs was rejected: the same lines under another prefix leave the same inputs and must
+be saved, and a producer token cannot read inputs.
 
-**Test.** `saves_nothing_after_all_keys_have_expired`, which is expected to fail.
+**Cost.** One read and one commit for each run with new records. A script that reuses a prefix every few days for files with the
+same first line now needs a new prefix each time.
+
+**What remains.** A shard keeps the last 1,024 imports of each application, because every checkpoint holds them. It cannot
+recognize an earlier one, one from before version 4, or one with another first line. `remembers_an_import_after_many_later_ones` is
+the expected failure.
+
+**Test.** `saves_nothing_after_all_keys_have_expired`.

@@ -10,18 +10,21 @@ key conflicted.
 
 **Fix.** A run with both saved and new records lists the workloads that its token covers, and looks up the key after
 the last record of each. A used one is a removed line. Comparing timestamps across workloads was rejected: an
-interrupted run leaves the same pattern. The cost is one listing of the application when an import is continued. Files
-for different workloads that share a prefix must be concatenated to be continued. A pipe is checked only at its end, so
-its line is saved and the command then fails. An input without any saved record is not checked.
+interrupted run leaves the same pattern. The cost is one listing of the application when an import is continued. An input
+without any saved record is not checked.
 
-**Test.** `saves_nothing_after_a_changed_workload_key`.
+A pipe was checked only at its end, when its line was saved. Once it has both saved and new records, it now holds its batches
+until every saved record has appeared, and prints a note. It fails at its end or at 128 MiB. The new records of batches before its
+first saved one are still sent, because nothing distinguishes them from a new import.
 
-**Regression (open).** A model's independent test of this fix showed that an interrupted import is refused if another file
-used its prefix, which release 0.3 accepted. That file's records look like removed lines. The check stays, because a refusal
-is less harmful than a duplicate, and its error now names this cause and the remedy.
-`tests/known-issues/refusal-shared-prefix-blocks-retry.py` shows it.
+**Tests.** `saves_nothing_after_a_changed_workload_key` and `a_pipe_saves_its_new_records_once_it_has_repeated_the_saved_ones`.
 
-No check of the keys can separate the two cases. Importing `[x, y]` and then `[x, z]` (a changed key) leaves the same keys and
-payloads as importing `[y]`, `[x]` and then `[x, z]` (a shared prefix). With `--key-field` a changed key also changes the
-payload, and timestamps do not show where a run began. Holding a pipe's new records until all saved ones have appeared was
-considered too. It would stall a live pipe without a message, and miss a changed first line.
+**Regression.** A model's independent test of this fix showed that an interrupted import is refused if another file
+used its prefix, which release 0.3 accepted. That file's records look like removed lines: importing `[x, y]` and then `[x, z]`
+(a changed key) leaves the same keys and payloads as importing `[y]`, `[x]` and then `[x, z]` (a shared prefix).
+
+The shard's [entry for an import](bug-prefix-after-key-expiry.md) therefore has the hash of the file that its latest run read. That
+file has passed the check, and is continued without another. `continues_an_unchanged_file_whose_prefix_another_has_used` tests it.
+
+A pipe or a longer file has no such hash and is still refused, because a refusal is less harmful than a duplicate.
+`continues_a_longer_file_whose_prefix_another_has_used` is the expected failure.

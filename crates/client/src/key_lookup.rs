@@ -4,9 +4,11 @@ use std::collections::VecDeque;
 
 use tailfold_protocol::{
     Error,
+    import::{ImportRef, ImportStatus},
     limits::MAX_KEY_QUERY_BATCH_BYTES,
     records::{KeyQueryBatch, KeyStatus},
     shard::{ShardRequest, ShardResponse},
+    version::FormatVersion,
 };
 
 use crate::{Client, error::describe_wrong_response};
@@ -15,6 +17,33 @@ use crate::{Client, error::describe_wrong_response};
 const FULL_REQUEST_BYTES: usize = MAX_KEY_QUERY_BATCH_BYTES - 1024;
 
 impl Client {
+    /// Returns what the cluster remembers of an import's earlier runs. It needs the permission to append.
+    pub async fn find_import(&self, import: &ImportRef) -> Result<ImportStatus, Error> {
+        self.request_import(import, ShardRequest::FindImport(import.clone())).await
+    }
+
+    /// Makes the cluster remember a run, from format version 4.
+    pub async fn record_import(
+        &self,
+        import: &ImportRef,
+        file_hash: Option<u64>,
+    ) -> Result<(), Error> {
+        let request = ShardRequest::RecordImport { import: import.clone(), file_hash };
+        self.request_import(import, request).await.map(drop)
+    }
+
+    async fn request_import(
+        &self,
+        import: &ImportRef,
+        request: ShardRequest,
+    ) -> Result<ImportStatus, Error> {
+        if self.get_cluster_map().active_version < FormatVersion::V4 {
+            return Ok(ImportStatus::default());
+        }
+        let response = self.request_shard(self.locate_shard(import.app, &import.key), request);
+        expect_variant!(response.await?, ShardResponse::Import)
+    }
+
     /// Returns the status of each query's idempotency key, in order. It needs the permission to
     /// append.
     pub async fn find_keys(&self, queries: &KeyQueryBatch) -> Result<Vec<KeyStatus>, Error> {

@@ -13,6 +13,7 @@ pub mod error;
 pub mod fault;
 pub mod history;
 pub mod ids;
+pub mod import;
 pub mod input_digest;
 pub mod kafka;
 pub mod key_search;

@@ -94,6 +94,10 @@ pub enum ShardRequest {
     ListHeartbeats,
     /// Returns `RedriveCounts`, of the requests with this [`crate::origin::RedriveCall::id`].
     GetRedriveCounts { app: AppId, call_id: u64 },
+    /// Returns `Import`.
+    FindImport(crate::import::ImportRef),
+    /// Precedes a run's first new record. Returns `Import`.
+    RecordImport { import: crate::import::ImportRef, file_hash: Option<u64> },
 }
 
 /// A batch of inputs. A retry repeats `producer`, `sequence` and `records` exactly and returns the
@@ -241,6 +245,7 @@ pub enum ShardResponse {
     Origins(Vec<(InputOffset, InputOrigin)>),
     Delivered(DeliveryReceipt),
     RedriveCounts(crate::metadata::RedriveSummary),
+    Import(crate::import::ImportStatus),
 }
 
 /// A workload's committed position and the nodes that serve it.

@@ -104,6 +104,23 @@ pub fn check_request(
             check_delivery(context, state, session, delivery)
         }
         ShardRequest::Redrive(redrive) => check_redrive(context, state, session, redrive),
+        ShardRequest::FindImport(import) | ShardRequest::RecordImport { import, .. } => {
+            Error::check_size(
+                "the key",
+                import.key.len(),
+                tailfold_protocol::limits::MAX_KEY_BYTES,
+            )?;
+            session.authorize_workloads(map, Action::Append, import.app, &import.key)?;
+            check_shard(context, import.app, &import.key)?;
+            check_installation(context, state, import.app)?;
+            match request {
+                _ if state.active_version < FormatVersion::V4 => {
+                    Err(build_activation_error(context))
+                }
+                ShardRequest::RecordImport { .. } => check_disks(context),
+                _ => Ok(()),
+            }
+        }
         ShardRequest::GetRedriveCounts { app, .. } => {
             authorize_application(map, session, Action::Administer, *app)
         }

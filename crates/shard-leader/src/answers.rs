@@ -95,6 +95,9 @@ pub fn select_answer(
             }));
         }
         ShardRequest::ReportThrottles(_) => ShardResponse::Bytes(Default::default()),
+        ShardRequest::FindImport(import) | ShardRequest::RecordImport { import, .. } => {
+            ShardResponse::Import(state.get_import_status(import))
+        }
         ShardRequest::GetRedriveCounts { app, call_id } => {
             ShardResponse::RedriveCounts(state.get_redrive_counts(*app, *call_id))
         }

@@ -197,6 +197,9 @@ impl ShardState {
                     let result = self.apply_redrive(&redrive, store, observer);
                     observer.handle_result(CommandResult::Redriven(result));
                 }
+                Command::RecordImport { import, file_hash } => {
+                    self.record_import(&import, file_hash)
+                }
                 Command::SetSlowdown(period) => self.slowdown = Some(period),
                 Command::SetRetention { map_version, retention } => {
                     if map_version > self.retention_map_version {

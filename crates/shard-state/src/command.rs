@@ -15,6 +15,7 @@ use tailfold_protocol::{
     cluster::Retention,
     deployment::Deployment,
     effect::TimerId,
+    import::ImportRef,
     input_digest::InputDigest,
     kafka::{KafkaCommand, Part},
     origin::Redrive,
@@ -154,6 +155,11 @@ pub enum Command {
     SetSlowdown(Period),
     /// The first command of an entry whose time is not confirmed. See `time_jumps`.
     MarkTimeUnconfirmed,
+    /// The leader has checked the shard and the application.
+    RecordImport {
+        import: ImportRef,
+        file_hash: Option<u64>,
+    },
 }
 
 impl Command {

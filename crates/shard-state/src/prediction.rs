@@ -119,6 +119,7 @@ impl SpeculativeInputs {
             | Command::BacklogStep { .. }
             | Command::Snapshot { .. }
             | Command::SetWorkloadLimit(_)
+            | Command::RecordImport { .. }
             | Command::PauseLoop { .. }
             | Command::RemoveMessages { .. }
             | Command::SetDirectory { .. }

@@ -90,6 +90,12 @@ impl Leader {
                 let response = ShardResponse::Kafka(Box::new(KafkaResponse::Heartbeats(all)));
                 requester.send_shard_result(context, Ok(response));
             }
+            ShardRequest::RecordImport { ref import, file_hash } => {
+                let command = Command::RecordImport { import: import.clone(), file_hash };
+                let read = self.reads.admit_read(PendingRead::new(requester, session, request))?;
+                self.proposals.push_command(command);
+                self.proposals.push_time_barrier(read);
+            }
             ShardRequest::BeginEpoch => {
                 let read = self.reads.admit_read(PendingRead::new(requester, session, request))?;
                 let override_count = context.consensus.get_override_count();

@@ -9,7 +9,7 @@ use tailfold_protocol::{
     release::Releases,
 };
 
-use super::redrive_counts::RedriveCounts;
+use super::{imports::Imports, redrive_counts::RedriveCounts};
 use crate::state::ShardState;
 
 #[derive(Debug, Default, Serialize, Deserialize)]
@@ -26,6 +26,8 @@ pub struct ApplicationControl {
     pub(super) review_cursor: Option<WorkloadIndex>,
     #[serde(default, with = "tailfold_protocol::version::since_v4")]
     pub(super) redrive_counts: RedriveCounts,
+    #[serde(default, with = "tailfold_protocol::version::since_v4")]
+    pub(super) imports: Imports,
 }
 
 impl ApplicationControl {

@@ -15,6 +15,7 @@
 mod application;
 mod boundaries;
 mod faults;
+mod imports;
 mod incidents;
 mod pauses;
 mod redrive;

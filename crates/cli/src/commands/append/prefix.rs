@@ -7,6 +7,9 @@
 //! A line whose workload key was changed can leave only a saved record that the input lacks, in any
 //! workload, so a run that continues an earlier one searches the application for those.
 //!
+//! The cluster also remembers an import by its first record. That shows that its keys have expired, and
+//! that a file is unchanged, so that the records which it lacks are those of another file.
+//!
 //! With `--file`, version 0.1.0 numbered a workload's N records from N + 1. A workload that has
 //! such keys keeps that numbering.
 
@@ -17,6 +20,8 @@ use futures_util::{StreamExt, TryStreamExt};
 use tailfold_client::{Client, Receipt, block_on};
 use tailfold_protocol::{
     AppId, Error, InputOffset, Timestamp,
+    codec::encode_value,
+    import::ImportRef,
     records::{AppendRecord, KeyQuery, KeyQueryBatch, KeyStatus, hash_payload},
 };
 
@@ -93,6 +98,20 @@ pub(super) struct PrefixKeys {
     /// False if the receipt of every record is needed.
     skips_saved_records: bool,
     skipped: SkippedRecords,
+    /// Set by the first record that gets a key.
+    import: Option<ImportRef>,
+    /// Of the prefix and those records.
+    input_hash: u64,
+    is_import_recorded: bool,
+    continuation: Continuation,
+}
+
+/// Whether a pipe has repeated all records of the earlier runs.
+enum Continuation {
+    Unchecked,
+    /// The workload has a saved record at the offset, which follows this many records of the pipe.
+    Incomplete(String, InputOffset, u64),
+    Complete,
 }
 
 impl PrefixKeys {
@@ -115,6 +134,10 @@ impl PrefixKeys {
             is_checked: false,
             skips_saved_records,
             skipped: SkippedRecords::default(),
+            import: None,
+            input_hash: 0,
+            is_import_recorded: false,
+            continuation: Continuation::Unchecked,
         }
     }
 
@@ -143,6 +166,12 @@ impl PrefixKeys {
         })?;
         if !self.is_checked {
             let payload_hash = hash_payload(record.data);
+            if workload_index.is_some() {
+                let fields = (self.input_hash, &self.prefix, record.key, payload_hash);
+                self.input_hash = hash_payload(&encode_value(&fields));
+                let (app, id) = (self.app, self.input_hash);
+                self.import.get_or_insert_with(|| ImportRef { app, key: record.key.into(), id });
+            }
             self.queries.push(&KeyQuery {
                 app: self.app,
                 key: record.key,
@@ -246,31 +275,95 @@ impl PrefixKeys {
         Ok(is_renumbered)
     }
 
-    /// Fails if the complete input has both saved and new records, and lacks one that an earlier
-    /// run saved. Blocks.
-    pub(super) fn check_removed_records(&self) -> anyhow::Result<()> {
-        let has_new_records =
-            self.workloads.iter().any(|workload| workload.saved_count < workload.record_count);
-        let continued = self.workloads.iter().find(|workload| workload.saved_count > 0);
-        let Some(Workload { key, .. }) = continued.filter(|_| has_new_records) else {
+    /// Follows the check of a whole file. Fails if its keys have expired, or if `has_several_workloads`
+    /// and it lacks a record of an earlier run. Blocks.
+    pub(super) fn begin_file(&self, has_several_workloads: bool) -> anyhow::Result<()> {
+        let Some(import) = self.import.as_ref().filter(|_| self.has_new_records()) else {
             return Ok(());
         };
+        let file_hash = Some(self.input_hash);
+        // An unchanged file has passed the search before.
+        if self.check_expiry(import)? != file_hash
+            && has_several_workloads
+            && let Some((key, offset)) = self.search_application()?
+        {
+            bail!(describe_removed_record(&key, offset));
+        }
+        Ok(block_on(self.client.record_import(import, file_hash))?)
+    }
+
+    /// Follows the check of each batch of a pipe. Fails if its keys have expired. Blocks.
+    pub(super) fn begin_pipe(&mut self) -> anyhow::Result<()> {
+        if let Some(import) = &self.import
+            && !self.is_import_recorded
+            && self.has_new_records()
+        {
+            self.check_expiry(import)?;
+            block_on(self.client.record_import(import, None))?;
+            self.is_import_recorded = true;
+        }
+        Ok(())
+    }
+
+    /// Returns the hash of the file that the latest run has read.
+    fn check_expiry(&self, import: &ImportRef) -> anyhow::Result<Option<u64>> {
+        let status = block_on(self.client.find_import(import))?;
+        ensure!(
+            !status.is_expired || self.workloads[0].saved_count > 0,
+            "an earlier run had this --idempotency-prefix and the same first record, and its keys have expired; \
+             compare the input with `tailfold read --inputs`, and append the missing lines with another prefix"
+        );
+        Ok(status.file_hash)
+    }
+
+    /// Returns an error message while a pipe has saved and new records, and has not yet repeated one
+    /// that an earlier run saved. A new record can then be that one under another workload key. Blocks.
+    pub(super) fn find_unrepeated_record(&mut self) -> anyhow::Result<Option<String>> {
+        let count_records = |key: &str| {
+            self.workload_indexes.get(key).map_or(0, |index| self.workloads[*index].record_count)
+        };
+        let needs_search = match &self.continuation {
+            Continuation::Unchecked => self.find_continued_workload().is_some(),
+            Continuation::Incomplete(key, _, record_count) => count_records(key) > *record_count,
+            Continuation::Complete => false,
+        };
+        if needs_search {
+            self.continuation = match self.search_application()? {
+                Some((key, offset)) => {
+                    let record_count = count_records(&key);
+                    Continuation::Incomplete(key, offset, record_count)
+                }
+                None => Continuation::Complete,
+            };
+        }
+        Ok(match &self.continuation {
+            Continuation::Incomplete(key, offset, _) => Some(describe_removed_record(key, *offset)),
+            _ => None,
+        })
+    }
+
+    fn has_new_records(&self) -> bool {
+        self.workloads.iter().any(|workload| workload.saved_count < workload.record_count)
+    }
+
+    /// Returns a workload with saved records, if the input also has new ones.
+    fn find_continued_workload(&self) -> Option<&Workload> {
+        let continued = self.workloads.iter().find(|workload| workload.saved_count > 0);
+        continued.filter(|_| self.has_new_records())
+    }
+
+    /// Calls [`Self::find_removed_record`] for all of the token's workloads, if the input has both saved
+    /// and new records.
+    fn search_application(&self) -> Result<Option<(String, InputOffset)>, Error> {
+        let Some(Workload { key, .. }) = self.find_continued_workload() else { return Ok(None) };
         // The shortest prefix of `key` that the token may list is the token's own.
         for end in (0..=key.len()).filter(|end| key.is_char_boundary(*end)) {
             match block_on(self.find_removed_record(&key[..end])) {
                 Err(Error::PermissionDenied(_)) if end < key.len() => {}
-                result => {
-                    let Some((workload_key, offset)) = result? else { break };
-                    bail!(
-                        "the input lacks the record that an earlier run with this --idempotency-prefix saved in \
-                         workload {workload_key:?} at offset {offset}: another file used the same prefix, or \
-                         the record's line was removed, or its workload key was changed; concatenate all files with \
-                         this prefix, or restore the earlier lines and put new ones at the end"
-                    );
-                }
+                result => return result,
             }
         }
-        Ok(())
+        Ok(None)
     }
 
     /// Returns a workload with `key_prefix` that has a key past its last record in this input, and
@@ -304,7 +397,7 @@ impl PrefixKeys {
 
     /// Starts another pass over the same input. With `is_checked`, that pass queues no lookups.
     pub(super) fn restart_numbering(&mut self, is_checked: bool) {
-        self.is_checked = is_checked;
+        (self.is_checked, self.input_hash) = (is_checked, 0);
         for workload in &mut self.workloads {
             (workload.record_count, workload.unused_at) = (0, None);
             if !is_checked {
@@ -322,6 +415,15 @@ fn format_key<'a>(buffer: &'a mut Vec<u8>, prefix: &str, number: u64) -> &'a [u8
     buffer.clear();
     write!(buffer, "{prefix}:{number}").expect("a Vec accepts every write");
     buffer
+}
+
+fn describe_removed_record(workload_key: &str, offset: InputOffset) -> String {
+    format!(
+        "the input lacks the record that an earlier run with this --idempotency-prefix saved in workload \
+         {workload_key:?} at offset {offset}: another file used the same prefix, or the record's line was removed, \
+         or its workload key was changed; concatenate all files with this prefix, or restore the earlier lines and \
+         put new ones at the end"
+    )
 }
 
 fn describe_gap(workload_key: &str) -> String {

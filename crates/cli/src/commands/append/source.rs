@@ -1,6 +1,6 @@
 //! Turns the input of `tailfold append` into batches of keyed records.
 
-use anyhow::{Context, anyhow, ensure};
+use anyhow::{Context, anyhow, bail, ensure};
 use tailfold_client::{Client, RecordBatch};
 use tailfold_gateway::lines::LineDecoder;
 use tailfold_protocol::{AppId, Error, records::AppendRecord};
@@ -14,11 +14,14 @@ use super::{
     wait::check_permission,
 };
 use crate::{
+    output::print_note,
     progress::create_byte_bar,
     record_reader::{RecordFormat, RecordReader},
 };
 
 const FULL_BATCH_BYTES: usize = 1 << 20;
+/// Far above what an interrupted run has in flight, which is all that separates its saved records.
+const MAX_HELD_BYTES: usize = 128 << 20;
 
 pub(super) struct Batch<Records = RecordBatch> {
     pub records: Records,
@@ -87,8 +90,8 @@ impl RecordSource {
         self.reader.rewind_file()?;
         let Some(keys) = &mut self.parser.prefix_keys else { return Ok(()) };
         let is_renumbered = keys.check_numbering(true)?;
-        if !is_renumbered && self.parser.arguments.key.is_none() {
-            keys.check_removed_records()?;
+        if !is_renumbered {
+            keys.begin_file(self.parser.arguments.key.is_none())?;
         }
         keys.restart_numbering(!is_renumbered);
         drop(progress);
@@ -100,7 +103,7 @@ impl RecordSource {
     }
 
     /// Sends every record before the first invalid one. A batch ends early if the next read may
-    /// block, so a slow pipe delays no record.
+    /// block, so a slow pipe delays no record, unless it has yet to repeat those of an earlier run.
     pub(super) fn send_batches(
         mut self,
         client: &Client,
@@ -108,6 +111,7 @@ impl RecordSource {
     ) -> anyhow::Result<()> {
         let is_waiting = self.parser.arguments.wait.is_some();
         let mut needs_permission_check = is_waiting;
+        let (mut held_batches, mut held_bytes, mut first_unsent_line) = (Vec::new(), 0, None);
         loop {
             let (mut records, mut line_numbers) = (client.create_batch(), Vec::new());
             let mut keys = Vec::new();
@@ -131,11 +135,19 @@ impl RecordSource {
                     break result;
                 }
             };
-            if let (Some(keys), Some(first_line)) =
-                (&mut self.parser.prefix_keys, line_numbers.first())
-            {
-                keys.check_numbering(false)
-                    .with_context(|| format!("nothing from line {first_line} on is saved"))?;
+            first_unsent_line = first_unsent_line.or(line_numbers.first().copied());
+            held_bytes += records.get_size_bytes();
+            let mut is_held = false;
+            if let Some(line) = first_unsent_line {
+                let can_hold = matches!(result, Ok(true)) && held_bytes < MAX_HELD_BYTES;
+                is_held = (self.check_prefix_keys(can_hold, result.as_ref().err()))
+                    .with_context(|| format!("nothing from line {line} on is saved"))?;
+                if is_held && held_batches.is_empty() {
+                    print_note(&format!(
+                        "The records from line {line} on wait until the input has repeated all that earlier runs \
+                         saved with this --idempotency-prefix."
+                    ));
+                }
             }
             let result = result
                 .map_err(|error| anyhow!("{error:#}; this line and all later ones are not saved"));
@@ -151,18 +163,40 @@ impl RecordSource {
                     .unwrap_or_default(),
                 end_position_bytes: self.reader.get_position_bytes(),
             };
-            if sender.blocking_send(batch).is_err() {
+            held_batches.push(batch);
+            if is_held {
+                continue;
+            }
+            (held_bytes, first_unsent_line) = (0, None);
+            if held_batches.drain(..).any(|batch| sender.blocking_send(batch).is_err()) || !result?
+            {
                 return Ok(());
             }
-            if !result? {
-                break;
-            }
         }
-        let is_unchecked = self.get_size_bytes().is_none() && self.parser.arguments.key.is_none();
-        let keys = self.parser.prefix_keys.filter(|_| is_unchecked);
-        keys.map_or(Ok(()), |keys| keys.check_removed_records()).context(
-            "the new records are saved, and one can repeat a line under another workload key",
-        )
+    }
+
+    /// Checks the records that were read since the last call. Returns whether they must wait for later
+    /// ones, which is an error without `can_hold`.
+    fn check_prefix_keys(
+        &mut self,
+        can_hold: bool,
+        read_error: Option<&anyhow::Error>,
+    ) -> anyhow::Result<bool> {
+        let is_pipe = self.get_size_bytes().is_none();
+        let Some(keys) = &mut self.parser.prefix_keys else { return Ok(false) };
+        keys.check_numbering(false)?;
+        if !is_pipe {
+            return Ok(false);
+        }
+        if self.parser.arguments.key.is_none()
+            && let Some(message) = keys.find_unrepeated_record()?
+        {
+            if can_hold {
+                return Ok(true);
+            }
+            bail!(read_error.map_or(message, |error| format!("{error:#}")));
+        }
+        keys.begin_pipe().map(|()| false)
     }
 
     /// Passes the next record to `consume`. Returns `false` at the end of the input.

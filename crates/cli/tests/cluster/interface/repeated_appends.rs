@@ -168,9 +168,45 @@ async fn saves_nothing_after_a_changed_workload_key() {
     assert_eq!(fixture.get("/v1/apps/echo/workloads/eu-x").await.parse_json()["input_tail"], 2);
     let reply = append_content(&fixture, &format_keyed_lines("xa yb xc zd")).await;
     assert_eq!(reply.parse_json()["offset"], 0);
-    // The end of a pipe arrives after its records.
     let reply = fixture.run_command(COMMAND, &format_keyed_lines("xa wb xc zd")).await;
+    reply.assert_command_failure("nothing from line 1 on is saved: the input lacks");
     reply.assert_command_failure("eu-y");
+    assert_eq!(fixture.get("/v1/apps/echo/workloads/eu-w").await.parse_json()["input_tail"], 0);
+}
+
+#[tokio::test]
+async fn a_pipe_saves_its_new_records_once_it_has_repeated_the_saved_ones() {
+    let fixture = Fixture::start().await;
+    append_file(&fixture, "xa yb").await.get_text();
+    // These are several batches.
+    let content = format_lines("xa") + &format_lines("zc").repeat(100_000) + &format_lines("yb yd");
+    assert_eq!(fixture.run_command(COMMAND, &content).await.parse_json()["duplicate_count"], 2);
+    assert!(read_inputs(&fixture).await == ["a".into(), "bd".into(), "c".repeat(100_000)]);
+}
+
+#[tokio::test]
+async fn continues_an_unchanged_file_whose_prefix_another_has_used() {
+    let fixture = Fixture::start().await;
+    let command = format!("{COMMAND} --file records.jsonl");
+    append_file(&fixture, "yc").await.get_text();
+    // The first wait fails, which stops the run within a few batches.
+    fixture.run_checked("pause echo").await;
+    let record = format!("x{}", "a".repeat(100_000));
+    fixture.write_file("records.jsonl", format_lines(&record).repeat(400));
+    assert_eq!(fixture.run_command(&format!("{command} --wait=1ms"), "").await.status, 1);
+    let summary = fixture.run_command(&command, "").await.parse_json();
+    assert!((1..400).contains(&summary["duplicate_count"].as_u64().unwrap()), "{summary}");
+    assert_eq!(fixture.get("/v1/apps/echo/workloads/x").await.parse_json()["input_tail"], 400);
+}
+
+/// A known issue: the record of `y` looks like a line whose workload key was changed.
+#[tokio::test]
+#[should_panic(expected = "the input lacks the record")]
+async fn continues_a_longer_file_whose_prefix_another_has_used() {
+    let fixture = Fixture::start().await;
+    for records in ["yc", "xa", "xa xb"] {
+        append_file(&fixture, records).await.get_text();
+    }
 }
 
 #[tokio::test]
@@ -211,7 +247,6 @@ async fn a_request_without_a_length_leaves_its_idempotency_key_unused() {
 }
 
 #[tokio::test]
-#[should_panic(expected = "the second run saved the file again")]
 async fn saves_nothing_after_all_keys_have_expired() {
     let fixture = Fixture::start().await;
     let retention = r#"{"idempotency_key_lifetime":"1s","confirm_deletion":true}"#;
@@ -226,6 +261,8 @@ async fn saves_nothing_after_all_keys_have_expired() {
     wait_until("the keys have expired", async || append_probe().await != first_receipt)
         .await
         .unwrap();
-    append_file(&fixture, "xa").await;
+    append_file(&fixture, "xa xb").await.assert_command_failure("its keys have expired");
+    let reply = fixture.run_command(COMMAND, &format_lines("xa")).await;
+    reply.assert_command_failure("its keys have expired");
     assert!(read_inputs(&fixture).await[0] == "app", "the second run saved the file again");
 }
