@@ -15,5 +15,10 @@ first. The expiry keeps every file of the oldest retained checkpoint.
 leaves the object, and so does a lost replica that had archived a segment of its own. Finding those needs listings,
 which the archive need not permit.
 
-**Tests.** `deletes_a_late_batch_only_if_it_has_expired`, `late_checkpoints_are_deleted_without_a_file_that_is_retained`
+**Tried for the lost replica.** Each upload first added its name to a list for its last log index, and a trim's deletion removed every listed object. That
+deleted the lost replica's segments. But a second history that reuses log indexes, as after a rewind, shares those lists: in a test with two such stores,
+one deleted a segment that the other still needed, and its records were unreadable. It was not kept. A sweep by listing has the same hazard, because a name has
+no time, and needs a permission that nothing else does. A list that also names the seal's time is untried, and would not find late uploads.
+
+**Tests.** The expected failure `deletes_the_objects_that_only_a_lost_replica_had_archived`, `deletes_a_late_batch_only_if_it_has_expired`, `late_checkpoints_are_deleted_without_a_file_that_is_retained`
 and `a_deposed_leader_does_not_report_an_expired_object_as_damaged`.

@@ -15,6 +15,7 @@ use url::Url;
 use super::{
     Archive, ArchiveOpener, ObjectUpdate,
     directory::ArchiveDirectory,
+    host_resolver::HostResolver,
     identity::{MARKER_NAME, PROBE_NAME},
     s3::configure_s3,
     skip_missing,
@@ -51,6 +52,7 @@ impl ArchiveOpener for ObjectStores {
 struct ObjectStoreArchive {
     store: Box<dyn ObjectStore>,
     prefix: Path,
+    resolver: Arc<HostResolver>,
     /// Writes the objects of a `file:` URL, because `store` cannot set their permissions.
     directory: Option<ArchiveDirectory>,
     /// The error of the last read, if it failed.
@@ -71,8 +73,11 @@ impl ObjectStoreArchive {
             .ok()
             .filter(|url| url.username().is_empty() && url.password().is_none());
         let url = url.ok_or(URL_ERROR)?;
+        let resolver = Arc::<HostResolver>::default();
         let (store, directory): (Box<dyn ObjectStore>, _) = match (url.scheme(), url.host_str()) {
-            ("s3", Some(bucket)) => (Box::new(configure_s3(config, bucket)?.build()?), None),
+            ("s3", Some(bucket)) => {
+                (Box::new(configure_s3(config, bucket, resolver.clone())?.build()?), None)
+            }
             ("file", None) => {
                 if config.kms_key_id.is_some() {
                     return Err("kms_key_id needs an s3:// URL".into());
@@ -96,6 +101,7 @@ impl ObjectStoreArchive {
         Ok(Self {
             store,
             prefix,
+            resolver,
             directory,
             read_failure,
             not_found_at,
@@ -176,18 +182,24 @@ impl ObjectStoreArchive {
 
     /// After a failure, one read at a time contacts the store and the others fail at once. Reads
     /// therefore do not accumulate while the store is unresponsive.
-    fn wait_for_read<T>(
+    fn wait_for_read<T, F: Future<Output = object_store::Result<T>>>(
         &self,
         path: &Path,
         size_bytes: u64,
-        read: impl Future<Output = object_store::Result<T>>,
+        read: impl Fn() -> F,
     ) -> io::Result<T> {
         let failure = self.read_failure.lock().clone();
         let start_probe = |cause| self.probe_lock.try_lock().ok_or(io::Error::other(cause));
         let _probe_guard = failure.map(start_probe).transpose()?;
 
         let timeout = READ_TIMEOUT + Duration::from_secs(size_bytes / MIN_READ_BYTES_PER_SECOND);
-        let result = match self.wait_for(async { Ok(tokio::time::timeout(timeout, read).await) })? {
+        let attempt_read =
+            || self.wait_for(async { Ok(tokio::time::timeout(timeout, read()).await) });
+        let mut result = attempt_read()?;
+        if !matches!(result, Ok(Ok(_))) && self.resolver.wait_for_first_lookup() {
+            result = attempt_read()?;
+        }
+        let result = match result {
             Ok(Err(error @ object_store::Error::PermissionDenied { .. })) => {
                 Err(io::Error::new(self.classify_refusal(path)?, error))
             }
@@ -263,7 +275,7 @@ impl Archive for ObjectStoreArchive {
 
     fn read_range(&self, name: &str, range: Range<u64>) -> io::Result<Bytes> {
         let path = self.get_path(name)?;
-        let read = async {
+        let read = || async {
             match self.store.get_range(&path, range.clone()).await {
                 // A range that starts after the end of a truncated object has no error of its own.
                 Err(error @ object_store::Error::Generic { .. }) => {
@@ -280,7 +292,7 @@ impl Archive for ObjectStoreArchive {
 
     fn read_entity_tag(&self, name: &str) -> io::Result<String> {
         let path = self.get_path(name)?;
-        let object = self.wait_for_read(&path, 0, self.store.head(&path))?;
+        let object = self.wait_for_read(&path, 0, || self.store.head(&path))?;
         object.e_tag.ok_or_else(|| io::Error::other("the store's response has no ETag"))
     }
 

@@ -38,6 +38,7 @@ const OPTIONAL_VARIABLES: [(&str, Key); 6] = [
 pub(super) fn configure_s3(
     config: &ArchiveConfig,
     bucket: &str,
+    resolver: Arc<HostResolver>,
 ) -> Result<AmazonS3Builder, String> {
     let read_setting =
         |(name, key)| Some((key, std::env::var(name).ok().filter(|value| !value.is_empty())?));
@@ -51,7 +52,7 @@ pub(super) fn configure_s3(
         );
     }
     let options = ClientOptions::new()
-        .with_dns_resolver(Arc::new(HostResolver::default()))
+        .with_dns_resolver(resolver)
         .with_connect_timeout(CONNECT_TIMEOUT)
         .with_timeout(REQUEST_TIMEOUT)
         .with_allow_http(
