@@ -105,6 +105,11 @@ pub trait Consensus {
 
     /// Returns a node whose disk is too full for new inputs, if that prevents a majority.
     fn find_full_disk(&self) -> Option<NodeId>;
+
+    /// Returns whether a majority of the voters have space, so that another leader can save inputs.
+    fn has_majority_with_space(&self) -> bool {
+        false
+    }
 }
 
 /// What a lane lends to a [`Service`] for one call.

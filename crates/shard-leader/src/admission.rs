@@ -283,7 +283,13 @@ fn check_restore_drain(map: &ClusterMap, state: &ShardState, app: AppId) -> Resu
 }
 
 fn check_disks(context: &Context<'_>) -> Result<(), Error> {
-    context.consensus.find_full_disk().map_or(Ok(()), |node| Err(Error::DiskFull { node }))
+    match context.consensus.find_full_disk() {
+        Some(node) if context.consensus.has_majority_with_space() => Err(Error::Unavailable(
+            format!("{node} has a full disk, and hands over its leadership"),
+        )),
+        Some(node) => Err(Error::DiskFull { node }),
+        None => Ok(()),
+    }
 }
 
 fn check_installation(context: &Context<'_>, state: &ShardState, app: AppId) -> Result<(), Error> {

@@ -36,6 +36,7 @@ struct SingleReplica {
     committed_at: MonotonicTime,
     commit_delay: Duration,
     is_disk_full: bool,
+    is_wal_exhausted: bool,
 }
 
 impl Consensus for SingleReplica {
@@ -106,6 +107,10 @@ impl Consensus for SingleReplica {
         true
     }
 
+    fn find_exhausted_wal(&self) -> Option<NodeId> {
+        self.is_wal_exhausted.then_some(LOG)
+    }
+
     fn find_full_disk(&self) -> Option<NodeId> {
         self.is_disk_full.then_some(LOG)
     }
@@ -171,6 +176,10 @@ impl LogNode {
 
     pub fn fill_disk(&mut self) {
         self.consensus.is_disk_full = true;
+    }
+
+    pub fn set_wal_exhausted(&mut self, is_exhausted: bool) {
+        self.consensus.is_wal_exhausted = is_exhausted;
     }
 
     pub fn resume_flushes(&mut self) {

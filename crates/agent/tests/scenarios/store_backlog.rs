@@ -54,3 +54,17 @@ fn steps_continue_while_a_full_disk_prevents_every_flush() {
         assert_eq!(cluster.model.count_outputs("merchant"), 24);
     }
 }
+
+#[test]
+fn steps_wait_while_the_wal_has_only_its_reserve() {
+    let mut cluster = start_with_sealed_memtables(1, false);
+    cluster.log.fill_disk();
+    cluster.log.set_wal_exhausted(true);
+    cluster.run_idle(20);
+    let output_count = cluster.model.count_outputs("merchant");
+    cluster.run_idle(3000);
+    assert_eq!(cluster.model.count_outputs("merchant"), output_count);
+    cluster.log.set_wal_exhausted(false);
+    cluster.finish_outputs();
+    assert_eq!(cluster.model.count_outputs("merchant"), 24);
+}

@@ -117,6 +117,10 @@ impl Consensus for ConsensusView<'_> {
         self.find_node_without_space(|health| health.is_disk_full)
     }
 
+    fn has_majority_with_space(&self) -> bool {
+        self.has_majority(|health| !health.is_disk_full)
+    }
+
     fn find_exhausted_wal(&self) -> Option<NodeId> {
         self.find_node_without_space(|health| health.is_wal_out_of_space)
     }
@@ -125,17 +129,21 @@ impl Consensus for ConsensusView<'_> {
 impl ConsensusView<'_> {
     /// Returns a node that commits need, and of which `lacks_space` holds.
     fn find_node_without_space(&self, lacks_space: fn(NodeHealth) -> bool) -> Option<NodeId> {
-        let membership = self.raft.get_membership();
-        let list_nodes = |is_full: bool| {
-            let nodes = membership.voters.iter().map(|voter| voter.get_node());
-            nodes.filter(move |node| {
-                self.peers.get_health(*node).is_some_and(|health| lacks_space(health) == is_full)
-            })
-        };
         // A leader applies only what it has written, so its own disk must have space.
-        let leader = list_nodes(true).find(|node| Some(*node) == self.raft.get_leader());
-        let has_majority = list_nodes(false).count() >= membership.get_majority_count();
-        leader.or_else(|| list_nodes(true).next().filter(|_| !has_majority))
+        let list_full_nodes = || self.list_voters(lacks_space);
+        let leader = list_full_nodes().find(|node| Some(*node) == self.raft.get_leader());
+        let has_majority = self.has_majority(|health| !lacks_space(health));
+        leader.or_else(|| list_full_nodes().next().filter(|_| !has_majority))
+    }
+
+    fn has_majority(&self, predicate: impl Fn(NodeHealth) -> bool) -> bool {
+        self.list_voters(predicate).count() >= self.raft.get_membership().get_majority_count()
+    }
+
+    /// Returns the voters whose health is known and satisfies `predicate`.
+    fn list_voters(&self, predicate: impl Fn(NodeHealth) -> bool) -> impl Iterator<Item = NodeId> {
+        let nodes = self.raft.get_membership().voters.iter().map(|voter| voter.get_node());
+        nodes.filter(move |node| self.peers.get_health(*node).is_some_and(&predicate))
     }
 }
 

@@ -277,6 +277,7 @@ impl Leader {
             is_store_full,
             dominant_writer,
             is_disk_full,
+            is_wal_exhausted: context.consensus.find_exhausted_wal().is_some(),
         };
         let timer_deadline = self.timer_scheduler.poll(context, credit, proposals);
         let mut deadline = proposals.propose_entry(context, store, credit);

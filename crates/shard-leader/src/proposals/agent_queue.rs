@@ -117,6 +117,7 @@ impl AgentQueue {
         let Credit { is_store_full, dominant_writer, .. } = *credit;
         // No flush succeeds on a full disk, where steps continue for as long as the memory lasts.
         let store_limit = match credit.is_disk_full && !credit.isolation.is_memory_exhausted() {
+            _ if credit.is_wal_exhausted => StoreLimit { is_store_full: true, dominant_writer },
             true => StoreLimit::default(),
             false => StoreLimit { is_store_full, dominant_writer },
         };

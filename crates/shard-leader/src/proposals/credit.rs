@@ -114,6 +114,8 @@ pub(crate) struct Credit<'a> {
     pub dominant_writer: Option<AppId>,
     /// An append is then refused on arrival.
     pub is_disk_full: bool,
+    /// Steps then wait, because elections and operators' changes need the WAL's reserve.
+    pub is_wal_exhausted: bool,
 }
 
 impl Credit<'_> {

@@ -2,7 +2,7 @@
 
 use std::path::Path;
 
-use tailfold_protocol::{cluster::GroupPlacement, shard::WorkloadQuery};
+use tailfold_protocol::{InputOffset, cluster::GroupPlacement, shard::WorkloadQuery};
 use tailfold_storage::fs::FileSystem;
 
 use super::*;
@@ -73,6 +73,44 @@ fn reads_of_the_current_time_leave_the_reserve_of_a_full_disk_to_other_work() {
         nodes
             .iter()
             .for_each(|node| simulation.world.get_host(*node).disk.set_capacity_bytes(None));
+        simulation.require_convergence()
+    });
+}
+
+#[test]
+fn a_full_disk_of_the_leader_alone_fails_no_append() {
+    run_scenario(3, 3, |simulation, nodes| {
+        fill_disk(simulation, nodes[0]);
+        simulation.measure_appends_at_interval(3 * SECOND, Duration::ZERO)?;
+        assert_ne!(simulation.get_leader(), nodes[0]);
+        simulation.world.get_host(nodes[0]).disk.set_capacity_bytes(None);
+        simulation.require_convergence()
+    });
+}
+
+#[test]
+#[should_panic(expected = "no replica reports a reachable leader")]
+fn a_burst_of_steps_leaves_the_reserve_of_a_full_disk_to_elections() {
+    run_scenario(3, 3, |simulation, nodes| {
+        let agents = simulation.world.list_nodes(Role::Agent);
+        agents.iter().for_each(|agent| simulation.world.kill_process(*agent));
+        for _ in 0..100 {
+            simulation.append_inputs(Traffic::CLIENTS[0], 0, &[Behavior::EmitTwice; 300]);
+            simulation.run_for(SECOND / 50)?;
+        }
+        nodes.iter().for_each(|node| fill_disk(simulation, *node));
+        agents.iter().try_for_each(|agent| simulation.start_node(*agent))?;
+        simulation.run_for(5 * SECOND)?;
+
+        simulation.world.kill_process(simulation.get_leader());
+        let query = WorkloadQuery::Inputs { from: InputOffset(0), limit: 1 };
+        let (_, request) = simulation.prepare_read(0, query);
+        simulation.send_request(Recipient::Leader(SHARD), request, 5 * SECOND)?.unwrap();
+
+        for node in nodes {
+            simulation.world.get_host(*node).disk.set_capacity_bytes(None);
+            simulation.start_node(*node)?;
+        }
         simulation.require_convergence()
     });
 }
