@@ -21,6 +21,7 @@ use crate::{
     instance::{FoldCost, WorkloadInstance},
     loop_time::LoopTime,
     memory::MemoryAccounts,
+    schedule::TimerReplayBudget,
     utilization::FoldTimeMeter,
 };
 
@@ -59,6 +60,7 @@ pub struct Host {
     pub loop_time: LoopTime,
     pub guest_pool: GuestPool,
     pub memory: MemoryAccounts,
+    pub timer_replay_budget: TimerReplayBudget,
     /// Wait for [`Self::free_instances`].
     pub discarded_instances: Vec<WorkloadInstance>,
     runtime: Runtime,
@@ -100,6 +102,7 @@ impl Host {
             loop_time: LoopTime::default(),
             guest_pool: GuestPool::new(config.guest_thread_count),
             memory: MemoryAccounts::new(config.max_instance_bytes as usize),
+            timer_replay_budget: TimerReplayBudget::default(),
             discarded_instances: Vec::new(),
             runtime,
             executor,

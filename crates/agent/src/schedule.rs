@@ -1,6 +1,6 @@
 //! Decides when a workload takes a snapshot, from its replay cost against its snapshot cost.
 
-use std::time::Duration;
+use std::{sync::Arc, time::Duration};
 
 use tailfold_protocol::InputOffset;
 
@@ -21,6 +21,18 @@ const INPUT_READ_NS: u64 = 500;
 /// A takeover avoids more replay than this where that takes an exception from the schedule.
 pub const LONG_REPLAY_NS: u64 = 2_000_000_000;
 
+/// The [`LONG_REPLAY_NS`] that an agent's owners among timers divide equally, because a takeover
+/// repeats the timers of all of them. Each holds a reference until its series or its instance ends.
+#[derive(Clone, Default)]
+pub struct TimerReplayBudget(Arc<()>);
+
+impl TimerReplayBudget {
+    /// The host's own reference takes no share.
+    fn compute_share_ns(&self) -> u64 {
+        LONG_REPLAY_NS / (Arc::strong_count(&self.0) as u64 - 1)
+    }
+}
+
 #[derive(Default)]
 pub struct SnapshotSchedule {
     /// The offset of the last snapshot that this instance took, declared or was restored from.
@@ -29,11 +41,23 @@ pub struct SnapshotSchedule {
     snapshot_ns: u64,
     threshold_ns: u64,
     next_estimate_ns: u64,
+    timer_budget: Option<TimerReplayBudget>,
 }
 
 impl SnapshotSchedule {
     pub fn new(snapshot_offset: InputOffset) -> Self {
         Self { snapshot_offset, ..Self::default() }
+    }
+
+    /// Starts the interval after a snapshot at `snapshot_offset`.
+    pub fn restart_interval(&mut self, snapshot_offset: InputOffset) {
+        *self = Self { timer_budget: self.timer_budget.take(), ..Self::new(snapshot_offset) };
+    }
+
+    /// `budget` is `None` unless the instance is an owner's and is among timers.
+    #[inline]
+    pub fn set_timer_budget(&mut self, budget: Option<&TimerReplayBudget>) {
+        self.timer_budget = budget.cloned();
     }
 
     #[inline]
@@ -71,7 +95,9 @@ impl SnapshotSchedule {
     /// Snapshots among timers are rare, because only a restore uses them.
     #[inline]
     pub fn is_due_among_timers(&self) -> bool {
-        self.replay_ns >= self.threshold_ns.max(LONG_REPLAY_NS)
+        (self.timer_budget.as_ref()).is_some_and(|budget| {
+            self.replay_ns >= self.threshold_ns.max(budget.compute_share_ns())
+        })
     }
 
     /// Returns the replay cost between two snapshots.

@@ -17,7 +17,7 @@ use super::{InstanceState, Slot, WakeCondition};
 use crate::{
     host::{Completion, JobResult},
     instance::WorkloadInstance,
-    schedule::{LONG_REPLAY_NS, SnapshotSchedule},
+    schedule::LONG_REPLAY_NS,
     shard::Scope,
     uploader::estimate_upload_duration,
 };
@@ -106,6 +106,8 @@ impl Slot {
         instance.schedule.update_threshold(seed, || instance.workload.estimate_snapshot_duration());
         state.interval_ns = instance.schedule.get_threshold_ns();
         let is_among_timers = point.timer_count > 0;
+        let budget = (is_among_timers && role.is_owner).then_some(&scope.host.timer_replay_budget);
+        instance.schedule.set_timer_budget(budget);
         let is_current = point == self.committed && offset == self.input_tail;
         let is_busy = instance.is_capturing || state.captured.is_some() || state.is_encoding;
         // The shard refuses the snapshot that this input has overtaken.
@@ -157,7 +159,7 @@ impl Slot {
             state.undeclared_offset = (!is_declared).then_some(offset);
         }
         instance.results.mark_snapshot_point();
-        instance.schedule = SnapshotSchedule::new(offset);
+        instance.schedule.restart_interval(offset);
         // An ordinary snapshot follows the series.
         (state.is_requested, state.is_deferred) = (false, is_among_timers);
     }

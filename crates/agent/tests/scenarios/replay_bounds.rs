@@ -179,6 +179,31 @@ fn a_restart_repeats_only_the_end_of_a_long_series_of_timers() {
     assert!(duration.as_millis() < 220, "{duration:?}");
 }
 
+/// Each workload has folded less than 2 s of its series, and all of them together about 10 s.
+#[test]
+fn a_restart_repeats_few_timers_of_many_workloads() {
+    let mut cluster = Cluster::start(1, DispatchConfig::default(), AgentConfig::default());
+    let limits = GuestLimits { sandbox_version: FormatVersion::V3, ..GuestLimits::default() };
+    let guest = TIMER_GUEST.replace("70000", "2000000");
+    cluster.propose_module(NEIGHBOR_APP, DeploymentId(1), &guest, limits);
+    let keys = Vec::from_iter((0..10).map(|index| format!("neighbor-{index}")));
+    cluster.append_inputs(keys.iter().map(|key| (key.clone(), InputKind::Plain)));
+    cluster.run_idle(900);
+    while cluster.describe_workload(&keys[0]).position.timer_count < 350 {}
+    cluster.kill_agent(to_agent(0));
+    cluster.run_idle(10);
+    let positions = Vec::from_iter(keys.iter().map(|key| cluster.describe_workload(key).position));
+    cluster.start_agent(to_agent(0));
+    cluster.wait_until(|cluster| cluster.agents[&to_agent(0)].machine.is_ready());
+    let start = cluster.now.monotonic;
+    for (key, position) in keys.iter().zip(positions) {
+        while cluster.describe_workload(key).position == position {
+            let duration = cluster.now.monotonic.duration_since(start);
+            assert!(duration.as_millis() < 400, "{key} has no commit after {duration:?}");
+        }
+    }
+}
+
 #[test]
 fn repeated_restores_without_a_commit_fall_back_to_the_ordinary_snapshot() {
     let duration = measure_restart_among_timers(|cluster| {
