@@ -39,9 +39,10 @@ impl Backlog {
         if route.is_stalled {
             return;
         }
+        let message_count = route.message_count.max(route.stored_message_count);
         let count_inputs = |limit: u32| match route.is_held {
             true => 0,
-            false => route.backlog_count.min(limit) - route.message_count.min(limit),
+            false => route.backlog_count.min(limit) - message_count.min(limit),
         };
         for (total, count) in [
             (&mut self.input_count, count_inputs(u32::MAX)),

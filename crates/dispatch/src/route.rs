@@ -54,6 +54,9 @@ pub(crate) struct Route {
     /// A lower bound on the messages among them. Those that waited at the start of the leadership
     /// or at the end of a pause do not count.
     pub message_count: u32,
+    /// A lower bound that includes those, from format version 4. It only frees the producers' credit,
+    /// so that a resumed workload processes the messages that waited instead of being paused again.
+    pub stored_message_count: u32,
     /// Whether the workload was idle before a timer's input, and has not processed that.
     pub is_woken: bool,
     pub is_slow_to_restore: bool,

@@ -214,6 +214,7 @@ impl Router {
             update(route);
             route.backlog_count = workload.count_runnable_inputs().try_into().unwrap_or(u32::MAX);
             route.message_count = route.message_count.min(route.backlog_count);
+            route.stored_message_count = workload.waiting_message_count.min(route.backlog_count);
             route.is_woken &= route.backlog_count > 0;
         });
         route.watch_if_needed(index, &mut self.watched);

@@ -8,7 +8,7 @@ use tailfold_protocol::{
     AppId, Error, InputOffset, NodeId, OutputSequence, ProducerId, Timestamp, WorkloadIndex,
     codec::{decode_prefix, decode_sequence_in, read_version_marker},
     deployment::MigrationVerdict,
-    effect::EncodedCause,
+    effect::{EncodedCause, InputCause},
     input_digest::InputDigest,
     kafka::{KafkaCommand, KafkaResponse},
     origin::InputOrigin,
@@ -420,6 +420,11 @@ impl ShardState {
         if self.active_version >= FormatVersion::V2 {
             let stall = self.time.duration_since(workload.last_progress_at);
             workload.input_digests.push_digest(InputDigest::from_input(&input), stall);
+        }
+        if self.active_version >= FormatVersion::V4
+            && matches!(cause.decode(), Ok(Some(InputCause::Message { .. })))
+        {
+            workload.waiting_message_count = workload.waiting_message_count.saturating_add(1);
         }
         self.counters.input_count += 1;
         observer.handle_input(index, workload, &input);

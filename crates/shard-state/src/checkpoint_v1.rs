@@ -193,6 +193,7 @@ impl From<WorkloadV1> for Workload {
             key_bounds: None,
             timers: None,
             output_runs: Default::default(),
+            waiting_message_count: 0,
             input_digests: Default::default(),
             revision: Default::default(),
             control: None,

@@ -63,6 +63,9 @@ pub struct Workload {
     pub timers: Option<Box<WorkloadTimers>>,
     #[serde(default, with = "tailfold_protocol::version::since_v4")]
     pub(crate) output_runs: OutputRuns,
+    /// A lower bound on the messages among the waiting inputs.
+    #[serde(default, with = "tailfold_protocol::version::since_v4")]
+    pub waiting_message_count: u32,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -127,6 +130,7 @@ impl Workload {
             key_bounds: None,
             timers: None,
             output_runs: OutputRuns::default(),
+            waiting_message_count: 0,
             snapshots: Box::new(SnapshotState { latest_at: time, ..SnapshotState::default() }),
         }
     }
@@ -272,6 +276,7 @@ impl Workload {
             timer_count: step.get_end().timer_count,
         };
         self.last_progress_at = time;
+        self.waiting_message_count = self.waiting_message_count.saturating_sub(step.input_count);
         self.arrival_times.discard_processed(self.position.next_input_offset);
         self.input_digests.retain_last(self.input_tail.0 - self.position.next_input_offset.0);
         if step.is_snapshot_point {

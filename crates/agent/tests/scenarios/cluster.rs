@@ -322,8 +322,16 @@ impl Cluster {
         self.send_batch(self.unacknowledged.len() - 1);
     }
 
+    /// Sends `request` as another shard's leader does. Its response is discarded.
+    pub fn send_peer_request(&mut self, request: ShardRequest) {
+        let mut network = NodeNetwork { node: NodeId { index: 1, ..LOG }, wires: &mut self.wires };
+        let connection = network.connect(&self.log.map.get_target(LOG, LaneId(0)).unwrap());
+        let request = Request::Shard(request);
+        network.send(connection, &Message::Request { id: RequestId(1), group: SHARD, request });
+    }
+
     /// Adds a suffix that puts the workload in the running shard.
-    fn complete_key(&self, prefix: &str) -> String {
+    pub fn complete_key(&self, prefix: &str) -> String {
         let mut keys = (0..64).map(|suffix| format!("{prefix}/{suffix}"));
         keys.find(|key| self.log.map.locate_shard(get_app(key), key) == SHARD).unwrap()
     }

@@ -12,4 +12,5 @@ mod replay_bounds;
 mod stalled_workloads;
 mod store_backlog;
 mod takeover;
+mod waiting_messages;
 mod workloads;
