@@ -101,6 +101,9 @@ pub enum Request {
     ForceSoleVoter,
     /// Returns `Backup`.
     Backup(crate::backup::BackupRequest),
+    /// Like `ShardRequest::DeliverMessages`, but a follower passes it to its leader and returns the
+    /// response. For log nodes only.
+    ForwardMessages(crate::relay::Delivery),
 }
 
 /// The result of a successful [`Request`].

@@ -35,14 +35,17 @@ use std::sync::Arc;
 use tailfold_dispatch::DispatchConfig;
 use tailfold_flow_control::{ApplicationCharges, Isolation};
 use tailfold_protocol::{
-    AppId, ConnectionId, GroupId, LogIndex, MonotonicTime, Timestamp, cluster::ClusterMap,
-    memory::MemoryCharge, message::Message, version::FormatVersion,
+    AppId, ConnectionId, GroupId, LogIndex, MonotonicTime, Timestamp,
+    cluster::ClusterMap,
+    memory::MemoryCharge,
+    message::{Message, Request},
+    version::FormatVersion,
 };
 use tailfold_service::{Context, Requester, RestoreError, Service, Session};
 use tailfold_shard_state::{ShardState, WorkloadTable, measure_entry};
 use tailfold_storage::{GroupStore, StorageError};
 
-use self::leader::Leader;
+use self::{leader::Leader, relay::Forwarder};
 
 /// Smaller changes are not worth a write to the counter that all lanes share.
 const CHARGE_RESOLUTION_BYTES: usize = 64 << 10;
@@ -52,6 +55,7 @@ pub struct Shard {
     state: ShardState,
     store: GroupStore,
     leader: Option<Leader>,
+    forwarder: Forwarder,
     last_barrier_id: u64,
     dispatch_config: DispatchConfig,
     isolation: Arc<Isolation>,
@@ -86,6 +90,7 @@ impl Shard {
             state,
             store,
             leader: None,
+            forwarder: Forwarder::default(),
             last_barrier_id: 0,
             dispatch_config,
             seed,
@@ -184,13 +189,22 @@ impl Service for Shard {
     fn handle_message(&mut self, context: &mut Context<'_>, session: Session, message: Message) {
         if let Some(leader) = &mut self.leader {
             leader.handle_message(context, &self.state, &mut self.store, session, message);
-        } else if let Message::Request { id, .. } = message {
-            let error = context.build_not_leader_error();
-            Requester { connection: session.connection, id }.send_error(context, error);
+        } else if let Message::Request { id, request, .. } = message {
+            let requester = Requester { connection: session.connection, id };
+            let result = match request {
+                Request::ForwardMessages(delivery) => {
+                    self.forwarder.forward_delivery(context, session, requester, delivery)
+                }
+                _ => Err(context.build_not_leader_error()),
+            };
+            result.unwrap_or_else(|error| requester.send_error(context, error));
+        } else if let Message::Response { id, result } = message {
+            self.forwarder.handle_response(context, (session.connection, id), result);
         }
     }
 
     fn handle_disconnection(&mut self, context: &mut Context<'_>, connection: ConnectionId) {
+        self.forwarder.handle_disconnection(context, connection);
         if let Some(leader) = &mut self.leader {
             leader.handle_disconnection(context, connection);
         }
@@ -202,6 +216,7 @@ impl Service for Shard {
         if let Some(leader) = self.leader.take() {
             leader.close(context);
         }
+        self.forwarder.close_connection(context);
         let term = context.consensus.get_leading_term();
         self.leader = term.map(|term| {
             Leader::new(

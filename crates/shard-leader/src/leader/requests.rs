@@ -29,8 +29,10 @@ impl Leader {
         requester: Requester,
         request: Request,
     ) -> Result<(), Error> {
-        let Request::Shard(request) = request else {
-            return Err(Error::InvalidRequest(format!("group {} is a shard", context.group)));
+        let request = match request {
+            Request::Shard(request) => request,
+            Request::ForwardMessages(delivery) => ShardRequest::DeliverMessages(delivery),
+            _ => return Err(Error::InvalidRequest(format!("group {} is a shard", context.group))),
         };
         check_request(context, state, &session, &request)?;
         let origin = (Some(requester), session.token_hash);

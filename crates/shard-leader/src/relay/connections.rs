@@ -1,9 +1,14 @@
 //! One leader's connections to the leaders of other shards.
 
-use std::collections::BTreeMap;
+use std::{collections::BTreeMap, time::Duration};
 
-use tailfold_protocol::{ConnectionId, GroupId, LaneId, MonotonicTime, NodeId};
+use tailfold_protocol::{
+    ConnectionId, GroupId, LaneId, MonotonicTime, NodeId, version::FormatVersion,
+};
 use tailfold_service::Context;
+
+/// After a replica was unreachable, any replica of its shard may forward deliveries for this long.
+const FORWARDING_DURATION: Duration = Duration::from_secs(10);
 
 #[derive(Clone, Copy)]
 pub struct Peer {
@@ -15,8 +20,10 @@ pub struct Peer {
 
 #[derive(Default)]
 pub struct LeaderConnections {
-    /// The presumed leader of each shard.
+    /// The presumed leader of each shard, or the follower that forwards to it.
     leaders: BTreeMap<GroupId, NodeId>,
+    /// When a replica of each shard was last unreachable.
+    unreachable_at: BTreeMap<GroupId, MonotonicTime>,
     peers: BTreeMap<(NodeId, LaneId), Peer>,
 }
 
@@ -51,6 +58,19 @@ impl LeaderConnections {
         {
             self.leaders.insert(shard, next);
         }
+    }
+
+    /// Continues with the replica after `node`, whose connection has failed or is silent.
+    pub fn record_unreachable(&mut self, context: &Context<'_>, shard: GroupId, node: NodeId) {
+        self.unreachable_at.insert(shard, context.now.monotonic);
+        self.replace_leader(context, shard, node, None);
+    }
+
+    /// Returns whether a follower of `shard` should forward a delivery instead of naming its leader.
+    pub fn needs_forwarding(&self, context: &Context<'_>, shard: GroupId) -> bool {
+        context.cluster_map.active_version >= FormatVersion::V4
+            && (self.unreachable_at.get(&shard))
+                .is_some_and(|time| context.now.monotonic < *time + FORWARDING_DURATION)
     }
 
     /// Returns whether `connection` is one of these.

@@ -7,6 +7,7 @@
 //! then continues from it, with the delivered messages that the shard has kept.
 
 mod connections;
+mod forwarder;
 mod receivers;
 mod status;
 
@@ -23,11 +24,11 @@ use tailfold_protocol::{
 use tailfold_service::Context;
 use tailfold_shard_state::{Command, Destination, OutboundChannel, ShardState};
 
-pub use self::receivers::ReceiverState;
 use self::{
     connections::{LeaderConnections, Peer},
     receivers::Receivers,
 };
+pub use self::{forwarder::Forwarder, receivers::ReceiverState};
 use crate::proposals::Proposals;
 
 /// A delivery ends with the message that reaches this size.
@@ -35,6 +36,8 @@ const DELIVERY_BYTES: usize = 128 << 10;
 /// Doubles with each consecutive timeout of a channel, so that a slow link makes progress.
 const MIN_DELIVERY_TIMEOUT: Duration = Duration::from_millis(400);
 const MAX_TIMEOUT_DOUBLING_COUNT: u32 = 3;
+const MAX_DELIVERY_TIMEOUT: Duration =
+    MIN_DELIVERY_TIMEOUT.saturating_mul(1 << MAX_TIMEOUT_DOUBLING_COUNT);
 /// Grows by this much with each consecutive failure of a channel.
 const RETRY_DELAY: Duration = Duration::from_millis(5);
 const MAX_RETRY_DELAY: Duration = Duration::from_millis(250);
@@ -184,8 +187,11 @@ impl Relay {
                 progress.is_in_flight = true;
                 self.last_request_id = self.last_request_id + 1;
                 let delivery = build_delivery(context, state, key, progress.delivered_id);
-                let (id, request) =
-                    (self.last_request_id, Request::Shard(ShardRequest::DeliverMessages(delivery)));
+                let request = match self.connections.needs_forwarding(context, key.target) {
+                    true => Request::ForwardMessages(delivery),
+                    false => Request::Shard(ShardRequest::DeliverMessages(delivery)),
+                };
+                let id = self.last_request_id;
                 context
                     .network
                     .send(peer.connection, &Message::Request { id, group: key.target, request });
@@ -216,6 +222,7 @@ impl Relay {
                 Error::Unavailable(format!("{node} did not respond in time")),
             );
             if !self.connections.has_responded_after(connection, attempt.started_at) {
+                self.connections.record_unreachable(context, attempt.channel.target, node);
                 context.network.close(connection);
                 self.handle_disconnection(context, connection);
             }
@@ -295,7 +302,7 @@ impl Relay {
             .collect();
         for (_, attempt) in failed {
             let node = attempt.peer.node;
-            self.connections.replace_leader(context, attempt.channel.target, node, None);
+            self.connections.record_unreachable(context, attempt.channel.target, node);
             let error = Error::Unavailable(format!("the connection to {node} failed"));
             self.record_failure(context.now.monotonic, &attempt, error);
         }

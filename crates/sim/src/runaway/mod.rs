@@ -2,6 +2,8 @@
 //! The seed selects the load, and whether a log node or an agent restarts meanwhile.
 
 #[cfg(test)]
+mod cut_links;
+#[cfg(test)]
 mod held_senders;
 
 use std::time::Duration;
