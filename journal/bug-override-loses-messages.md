@@ -20,6 +20,10 @@ receiver then holds exactly the message that the sender's surviving history has 
 is the message of the lost input, which the operator agreed to lose. If that input is resent too, it has another offset, and its
 message is saved.
 
+A model's independent test of that fix lost 61 of 4,000 messages on 96 shards. A channel discarded its whole first chunk, which with
+many channels was its only one. It now discards at most an eighth of its messages
+(`channels_that_are_smaller_than_a_chunk_keep_their_latest_messages`). A channel with an empty history also logged no error, and now does.
+
 **Cost.** A node that holds every shard keeps up to 16 MiB of messages and 8 MiB of fingerprints in memory and in its
 checkpoints, until the audit horizon. Each replica hashes each received message.
 

@@ -173,7 +173,12 @@ impl Relay {
                 history.messages.message_count > 0
                     && history.messages.last_id > progress.delivered_id
             });
-            has_lost_messages || progress.confirmed_at < Some(*detected_at)
+            let is_pending = has_lost_messages || progress.confirmed_at < Some(*detected_at);
+            if !is_pending {
+                // A channel whose history is empty builds no further delivery.
+                report_lost_messages(context, state, key, progress.delivered_id);
+            }
+            is_pending
         });
         due_times.extend(self.rewound_channels.keys().map(|key| (*key, now)));
         for (key, due_at) in due_times {
@@ -313,13 +318,13 @@ impl Relay {
     }
 }
 
-fn build_delivery(
+/// Logs an error if the sender has discarded messages after `delivered_id`.
+fn report_lost_messages(
     context: &Context<'_>,
     state: &ShardState,
     key: OutboundChannel,
     delivered_id: MessageId,
-) -> Delivery {
-    let (mut messages, mut last_id) = (MessageBatch(Vec::with_capacity(1 << 10)), delivered_id);
+) {
     if let Some(history) = state.channels.delivered.sent.find_channel(key)
         && history.discarded_id > delivered_id
     {
@@ -327,6 +332,16 @@ fn build_delivery(
             (context.group, key.target, history.discarded_id.sent_at);
         tracing::error!(%group, %target, %last_sent_at, "a rewound shard has lost messages that their sender no longer has");
     }
+}
+
+fn build_delivery(
+    context: &Context<'_>,
+    state: &ShardState,
+    key: OutboundChannel,
+    delivered_id: MessageId,
+) -> Delivery {
+    let (mut messages, mut last_id) = (MessageBatch(Vec::with_capacity(1 << 10)), delivered_id);
+    report_lost_messages(context, state, key, delivered_id);
     for message in state.list_sent_messages(key, delivered_id) {
         messages.push(&message);
         last_id = message.id;

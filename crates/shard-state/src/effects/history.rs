@@ -103,8 +103,36 @@ impl<K: Ord + Copy> MessageHistory<K> {
         while self.size_bytes > limit_bytes {
             let largest = self.channels.values_mut().max_by_key(|channel| channel.size_bytes);
             let largest = largest.expect("size_bytes is the sum of the channels' sizes");
-            let last_id = largest.messages.get_first_chunk_end(chunks);
+            let last_id = largest.messages.find_trim_end(chunks);
             self.size_bytes -= largest.discard_through(chunks, last_id);
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use tailfold_protocol::effect::EncodedCause;
+
+    use super::*;
+
+    #[test]
+    fn channels_that_are_smaller_than_a_chunk_keep_their_latest_messages() {
+        let (mut history, mut chunks) = (MessageHistory::default(), RowTable::default());
+        let (channel_count, limit_bytes) = (16, 32 << 10);
+        for index in 0..100 {
+            for key in 0..channel_count {
+                let message = GuestMessage {
+                    id: MessageId { sent_at: Timestamp(1), index },
+                    key: "key",
+                    cause: EncodedCause(&[]),
+                    data: &[0; 200],
+                };
+                history.push_message(&mut chunks, key, &message);
+                history.trim_messages(&mut chunks, Timestamp(0), limit_bytes);
+                let message_count = history.find_channel(key).unwrap().messages.message_count;
+                assert!(message_count > u64::from(index).min(5), "{message_count} at {index}");
+                assert!(history.get_size_bytes() <= limit_bytes);
+            }
         }
     }
 }

@@ -105,9 +105,12 @@ impl Channel {
         messages.map(|message| message.id).take_while(|other| *other <= id).last().or(previous_id)
     }
 
-    /// Returns the last id of the first chunk. The channel must have a message.
-    pub(super) fn get_first_chunk_end(&self, chunks: &RowTable<MessageChunk>) -> MessageId {
-        chunks[self.chunk_rows[0]].last_id
+    /// Returns the last id of the first eighth of the messages, or of the first chunk if that is less.
+    /// The channel must have a message.
+    pub(super) fn find_trim_end(&self, chunks: &RowTable<MessageChunk>) -> MessageId {
+        let chunk = &chunks[self.chunk_rows[0]];
+        let message = chunk.messages.iter().flatten().nth((self.message_count / 8) as usize);
+        message.map_or(chunk.last_id, |message| message.id)
     }
 
     /// Returns the size of `message`.
