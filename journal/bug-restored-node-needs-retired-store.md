@@ -8,9 +8,10 @@ while its server was gone, or after one in a cluster without an archive whose so
 **Cause.** Every start opened the sources, and a start from the directory of `init` read them before it asked whether it had anything to restore.
 
 **Fix.** A source that cannot be opened refuses its reads with that reason. A node whose groups all have a backup does not read the source. Without an
-archive, a node whose source lacks its marker or the restored time waits for a peer to show that the cluster has run.
+archive, a node whose source is unreachable, or lacks its marker or the restored time waits for a peer to show that the cluster has run.
 
-**Cost.** Such a first start of a cluster without an archive fails after a minute instead of at once. Its reinstalled node still exits if the source's server
-does not answer at all; delete the `bootstrap` file of its data directory then.
+**Cost.** Such a first start of a cluster without an archive fails a minute later than before. Its reinstalled node tries an unreachable source for a
+minute before it joins.
 
-**Test.** `a_node_of_a_restored_cluster_starts_after_the_store_of_its_source_is_retired`.
+**Tests.** `a_node_of_a_restored_cluster_starts_after_the_store_of_its_source_is_retired` and
+`without_an_archive_only_the_peers_can_show_that_an_unreachable_source_is_retired`.

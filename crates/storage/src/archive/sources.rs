@@ -218,13 +218,18 @@ impl Storage {
     }
 
     /// Returns whether the source is gone and this cluster has run without this node. Returns `None` if
-    /// the source is gone and the archive, which would show that, is unavailable. Blocks.
+    /// the source is gone and the archive, which would show that, is unavailable, or if a cluster
+    /// without an archive cannot reach its source. Blocks.
     pub fn has_retired_source(&self) -> Result<Option<bool>, StorageError> {
         let Some(sources) = self.get_sources() else { return Ok(Some(false)) };
         let source: &dyn Archive = &sources.archives[0].clone().with_retries();
         let result = match source.require_marker() {
             Err(error) if is_refusal(&error) => {
                 Ok(self.has_independent_backup(GroupId::METADATA).ok())
+            }
+            Err(error) if self.archive.is_none() => {
+                tracing::warn!(%error, "cannot read the source of the restore");
+                Ok(None)
             }
             result => result.map(|()| Some(false)),
         };
@@ -279,5 +284,13 @@ mod tests {
                 .kind()
         });
         assert_eq!(errors, [ErrorKind::NotADirectory, ErrorKind::NotFound]);
+    }
+
+    #[test]
+    fn without_an_archive_only_the_peers_can_show_that_an_unreachable_source_is_retired() {
+        let source = MemoryArchive { is_down: true.into(), ..MemoryArchive::default() };
+        let storage = Storage::new(StoreConfig::default(), Arc::new(MemoryFileSystem::new()))
+            .with_sources(Sources::new(Timestamp(0), vec![SourceArchive::new(Arc::new(source))]));
+        assert_eq!(storage.has_retired_source().unwrap(), None);
     }
 }
