@@ -7,7 +7,7 @@ use std::{
 };
 
 use bytes::Bytes;
-use tailfold_protocol::{GroupId, LogIndex};
+use tailfold_protocol::{GroupId, LogIndex, MonotonicTime};
 
 use super::{Record, WalError, attach_path};
 use crate::fs::{AlignedBuffer, File};
@@ -25,6 +25,10 @@ pub(super) struct WalFile {
     /// The end of the written space, while the remainder is only allocated and frames zero it ahead
     /// of themselves.
     pub zeroed_end: Option<u64>,
+    /// Whether this spare file holds retired frames.
+    pub has_retired_frames: bool,
+    /// When maintenance replaces this spare file. Set by its first check after the retirement.
+    pub replace_at: Option<MonotonicTime>,
 }
 
 impl WalFile {
@@ -142,7 +146,7 @@ impl Index {
             self.files.first_entry().filter(|entry| *entry.key() < first_retained_sequence)
         {
             let file = entry.remove().file;
-            self.add_spare(file);
+            self.add_spare(WalFile { has_retired_frames: true, replace_at: None, ..file });
         }
         self.damaged_sequence.take_if(|sequence| *sequence < first_retained_sequence);
     }

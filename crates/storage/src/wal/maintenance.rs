@@ -2,7 +2,7 @@
 
 use std::{
     io::{self, ErrorKind},
-    path::Path,
+    path::{Path, PathBuf},
     sync::{Arc, atomic::Ordering},
     time::Duration,
 };
@@ -30,6 +30,9 @@ const MIN_GROWTH_SAMPLE_INTERVAL: Duration = Duration::from_millis(100);
 
 /// The number of spare files that make up the reserve.
 const RESERVE_FILE_COUNT: usize = 2;
+/// A spare file that is not reused for this long is replaced by an empty one, so that its inputs do
+/// not outlive the audit horizon. Far above the time in which a busy node reuses its files.
+pub(super) const MAX_RETIRED_FRAME_AGE: Duration = Duration::from_secs(3600);
 
 #[derive(Default)]
 pub(super) struct Schedule {
@@ -63,13 +66,24 @@ impl Schedule {
 }
 
 enum PoolChange {
-    Create { size_bytes: u64 },
+    Create {
+        size_bytes: u64,
+    },
+    /// Creates a spare of `size_bytes`, and only then deletes the one at `path`.
+    Replace {
+        path: PathBuf,
+        size_bytes: u64,
+    },
     Delete(WalFile),
 }
 
 /// Files grow with the retained data, so that an idle node stays small and a busy one has a
 /// reserve that lasts while the next file is written.
-fn plan_pool_change(config: &WalConfig, index: &mut Index) -> Option<PoolChange> {
+fn plan_pool_change(
+    config: &WalConfig,
+    index: &mut Index,
+    now: MonotonicTime,
+) -> Option<PoolChange> {
     let size_bytes = (index.get_retained_bytes() / 2)
         .min(config.max_file_size_bytes)
         .max(config.min_file_size_bytes)
@@ -81,7 +95,15 @@ fn plan_pool_change(config: &WalConfig, index: &mut Index) -> Option<PoolChange>
     index.is_reserve_short = false;
     let has_excess = index.spares.len() > RESERVE_FILE_COUNT
         && spare_bytes - index.spares[0].size_bytes > config.max_retained_bytes.max(size_bytes);
-    has_excess.then(|| PoolChange::Delete(index.spares.remove(0)))
+    if has_excess {
+        return Some(PoolChange::Delete(index.spares.remove(0)));
+    }
+    index.spares.iter_mut().filter(|spare| spare.has_retired_frames).find_map(|spare| {
+        spare.replace_at.get_or_insert(now + MAX_RETIRED_FRAME_AGE);
+        // A replacement that lacks space is attempted again after the same time.
+        spare.replace_at.take_if(|replace_at| now >= *replace_at)?;
+        Some(PoolChange::Replace { path: spare.path.clone(), size_bytes: spare.size_bytes })
+    })
 }
 
 pub(super) fn start_due_jobs(shared: &Arc<Shared>, executor: &dyn Executor, now: MonotonicTime) {
@@ -89,7 +111,7 @@ pub(super) fn start_due_jobs(shared: &Arc<Shared>, executor: &dyn Executor, now:
     schedule.sample_growth(now, shared.index.lock().get_written_bytes());
     if !schedule.is_adjusting_pool {
         shared.needs_spare.store(false, Ordering::Relaxed);
-        let change = plan_pool_change(&shared.config, &mut shared.index.lock());
+        let change = plan_pool_change(&shared.config, &mut shared.index.lock(), now);
         if let Some(change) = change {
             schedule.is_adjusting_pool = true;
             schedule.next_file_number += 1;
@@ -122,8 +144,9 @@ fn apply_pool_change(
     file_number: u64,
 ) -> Result<(), WalError> {
     let (config, file_system) = (&shared.config, &*shared.file_system);
-    let size_bytes = match change {
-        PoolChange::Create { size_bytes } => size_bytes,
+    let (sizes_bytes, replaced_path) = match change {
+        PoolChange::Create { size_bytes } => ([size_bytes, config.min_file_size_bytes], None),
+        PoolChange::Replace { path, size_bytes } => ([size_bytes; 2], Some(path)),
         PoolChange::Delete(file) => {
             return file_system.remove_file(&file.path).map_err(attach_path(&file.path));
         }
@@ -132,9 +155,7 @@ fn apply_pool_change(
         .get_available_bytes(&config.directory)
         .map_err(attach_path(&config.directory))?;
     let path = get_file_path(&config.directory, file_number);
-    let size_bytes = [size_bytes, config.min_file_size_bytes]
-        .into_iter()
-        .find(|size| 2 * size <= available_bytes);
+    let size_bytes = sizes_bytes.into_iter().find(|size| 2 * size <= available_bytes);
     let is_growing_fast = shared.schedule.lock().is_growing_fast;
     let needs_zeros = !is_growing_fast
         && shared.index.lock().get_mean_frame_bytes() < MIN_FRAME_BYTES_WITHOUT_ZEROS;
@@ -152,11 +173,14 @@ fn apply_pool_change(
     };
     let mut index = shared.index.lock();
     index.is_reserve_short = file.is_none() && index.spares.len() < RESERVE_FILE_COUNT;
-    if let Some(file) = file {
-        index.add_spare(file);
-        shared.needs_spare.store(true, Ordering::Relaxed);
-    }
-    Ok(())
+    let Some(file) = file else { return Ok(()) };
+    index.add_spare(file);
+    shared.needs_spare.store(true, Ordering::Relaxed);
+    // The committer can have taken the replaced file meanwhile, and then keeps it.
+    let replaced =
+        index.spares.extract_if(.., |spare| Some(&spare.path) == replaced_path.as_ref()).next();
+    drop(index);
+    replaced.map_or(Ok(()), |file| apply_pool_change(shared, PoolChange::Delete(file), file_number))
 }
 
 /// Creates a durable file. With `needs_zeros`, its frames zero the space ahead of them.
@@ -186,6 +210,8 @@ pub(super) fn create_spare_file(
         handle,
         size_bytes,
         zeroed_end: (needs_zeros && is_allocated).then_some(0),
+        has_retired_frames: false,
+        replace_at: None,
     })
 }
 

@@ -69,6 +69,8 @@ fn open_wal_file(path: PathBuf, file_system: &dyn FileSystem) -> Result<ScannedF
         handle,
         size_bytes: size_bytes - size_bytes % BLOCK_SIZE_BYTES as u64,
         zeroed_end: None,
+        has_retired_frames: false,
+        replace_at: None,
     };
     let first_header =
         Header::decode(&file.read_prefix(file.size_bytes.min(BLOCK_SIZE_BYTES as u64))?);
@@ -188,12 +190,15 @@ fn replay_frames(directory: &Path, scan: Scan) -> Result<(Index, Recovery, u64),
             "frame {expected} is missing or damaged, but the later frame {later} exists"
         ),
     };
-    for ScannedFile { file, frames, .. } in scan.files {
+    for ScannedFile { file, first_header, frames } in scan.files {
         let file_sequence = frames.first().map(|frame| frame.header.sequence);
         let Some(file_sequence) =
             file_sequence.filter(|sequence| *sequence >= first_retained_sequence)
         else {
-            index.add_spare(file);
+            // Excludes a file with a torn frame, which is the evidence of an ambiguous tail.
+            let has_retired_frames =
+                first_header.is_some_and(|first| first.sequence < first_retained_sequence);
+            index.add_spare(WalFile { has_retired_frames, ..file });
             continue;
         };
         if file_sequence != next_sequence {

@@ -513,3 +513,67 @@ fn fuzz_frames() {
         true
     });
 }
+
+/// Returns whether any file has the payload of `create_entry(1, 1, 1000)`.
+fn has_first_entry(disk: &MemoryFileSystem) -> bool {
+    let payload = create_entry(1, 1, 1000).data;
+    Wal::list_files(Path::new(DIRECTORY), disk).unwrap().iter().any(|path| {
+        let file = disk.open_file(path, WriteMode::Buffered).unwrap();
+        let mut content = vec![0; file.get_size_bytes().unwrap() as usize];
+        file.read_exact_at(&mut content, 0).unwrap();
+        content.windows(payload.len()).any(|window| window == payload)
+    })
+}
+
+fn list_spare_sizes(harness: &Harness) -> Vec<u64> {
+    harness.wal.0.index.lock().spares.iter().map(|spare| spare.size_bytes).collect()
+}
+
+#[test]
+fn replaces_a_spare_that_keeps_retired_frames() {
+    for should_restart in [false, true] {
+        let (disk, mut harness) = create_log(40);
+        harness.wal.release(GROUP, LogIndex(30));
+        harness.advance_time(1).unwrap();
+        if should_restart {
+            harness = Harness::open(&disk).unwrap().0;
+            harness.advance_time(1).unwrap();
+        }
+        let (spare_sizes, retained_files) =
+            (list_spare_sizes(&harness), list_retained_files(&disk));
+        assert!(has_first_entry(&disk));
+        harness.now = harness.now + maintenance::MAX_RETIRED_FRAME_AGE;
+        harness.advance_time(2).unwrap();
+        assert!(!has_first_entry(&disk));
+        assert_eq!(list_spare_sizes(&harness), spare_sizes);
+        assert_eq!(list_retained_files(&disk), retained_files);
+        let entries = &Harness::open(&disk).unwrap().1.groups[&GROUP].entries;
+        let expected: Vec<_> = (31..=40).map(|index| create_entry(index, 1, 1000)).collect();
+        assert!(entries.ends_with(&expected));
+    }
+}
+
+#[test]
+fn keeps_a_spare_that_a_full_disk_cannot_replace() {
+    let (disk, mut harness) = create_log(40);
+    harness.wal.release(GROUP, LogIndex(30));
+    harness.advance_time(1).unwrap();
+    let spare_sizes = list_spare_sizes(&harness);
+    disk.set_capacity_bytes(Some(disk.get_used_bytes()));
+    harness.now = harness.now + maintenance::MAX_RETIRED_FRAME_AGE;
+    harness.advance_time(2).unwrap();
+    assert_eq!(list_spare_sizes(&harness), spare_sizes);
+    assert!(has_first_entry(&disk) && !harness.wal.is_out_of_space());
+}
+
+#[test]
+#[should_panic(expected = "the current file keeps a released entry")]
+fn an_idle_wal_erases_its_released_entries() {
+    let (disk, mut harness) = create_log(1);
+    harness.wal.release(GROUP, LogIndex(1));
+    for _ in 0..24 {
+        harness.now = harness.now + maintenance::MAX_RETIRED_FRAME_AGE;
+        harness.advance_time(1).unwrap();
+    }
+    assert!(!has_first_entry(&disk), "the current file keeps a released entry");
+}

@@ -1,0 +1,25 @@
+# The WAL kept inputs past the audit horizon
+
+**Found by** a model's independent test of the retention on real processes. Release 0.3 has it too.
+
+**Symptom.** With a horizon of 8 s, a node's first input was still in `wal/00000000.wal` after 400 MB of later inputs. No read returned it.
+
+**Cause.** A retired file becomes a spare with its frames intact. The committer takes the largest spare, and the smallest is deleted only
+above 1 GiB of spares, so the small files of a node's start were never overwritten.
+
+**Fix.** A spare with retired frames that is not reused for an hour is replaced. The empty file of the same size joins the pool before the old
+one leaves it, so the reserve never shrinks, and a disk without space keeps the old file. A file with a torn frame is not replaced, because
+recovery needs it to report an ambiguous tail.
+
+**What remains.**
+
+- The current file keeps its frames, and those of its previous use, until it is full. An idle node never fills it. Starting a file on a timer
+  would spend the reserve, and erasing frames in place breaks the rule that a retained block is written once. Neither was built.
+- The WAL does not know the horizon, so one of an hour or less is still exceeded, as in the first report. A busy node's spares wait for
+  minutes between seals, and a shorter time would replace its pre-written files. A restart begins the hour again.
+
+**Cost.** One allocation and one deletion for each unused spare. If an idle node's last frame retired a replaced file and is damaged later,
+recovery reports a corrupt WAL, as for any earlier frame, instead of an ambiguous tail.
+
+**Tests.** `replaces_a_spare_that_keeps_retired_frames` and `keeps_a_spare_that_a_full_disk_cannot_replace`.
+`an_idle_wal_erases_its_released_entries` is expected to fail.
