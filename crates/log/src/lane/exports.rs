@@ -5,7 +5,7 @@ use std::{collections::BTreeMap, time::Duration};
 use bytes::Bytes;
 use tailfold_protocol::{
     ConnectionId, GroupId, MonotonicTime,
-    machine::{Executor, JobClass, Network},
+    machine::{Executor, JobClass, Network, SegmentCounts},
     message::Message,
     replication::{ReplicationMessage, TransferMessage},
 };
@@ -14,7 +14,7 @@ use tailfold_storage::{CheckpointExport, PieceId, StorageError};
 use super::pending_job::PendingJob;
 use crate::{lane_io::Peers, replica::Replica};
 
-/// An export pins files, so it is dropped when its peer stops asking.
+/// An export pins files, so it is dropped when its peer neither asks nor accepts data.
 const IDLE_TIMEOUT: Duration = Duration::from_secs(30);
 /// Small, so that ordinary manifests take the same path as those that exceed a frame.
 const MANIFEST_PART_BYTES: usize = 4 << 10;
@@ -39,6 +39,8 @@ struct Export {
     checkpoint: CheckpointExport,
     read: Option<PendingJob<Result<Bytes, StorageError>>>,
     expires_at: MonotonicTime,
+    /// The TCP segments that the connection had sent when the export was last due to expire.
+    sent_segment_count: u32,
 }
 
 #[derive(Default)]
@@ -65,8 +67,10 @@ impl Exports {
                 match replica.and_then(|replica| replica.export_checkpoint(now, peers, min_index)) {
                     Some(checkpoint) => {
                         let manifest = checkpoint.encode_manifest().into();
-                        self.exports
-                            .insert(connection, Export { checkpoint, read: None, expires_at });
+                        self.exports.insert(
+                            connection,
+                            Export { checkpoint, read: None, expires_at, sent_segment_count: 0 },
+                        );
                         return send_manifest(network, connection, manifest);
                     }
                     None if is_leader => TransferMessage::NotReady,
@@ -100,6 +104,14 @@ impl Exports {
                     TransferMessage::Piece,
                 );
                 send_transfer_message(network, *connection, reply);
+            }
+            // On a slow link, the kernel can still be sending the last piece.
+            if now >= export.expires_at
+                && let Some(SegmentCounts { sent_count, .. }) =
+                    network.read_segment_counts(*connection)
+                && sent_count != export.sent_segment_count
+            {
+                (export.expires_at, export.sent_segment_count) = (now + IDLE_TIMEOUT, sent_count);
             }
             now < export.expires_at
         });

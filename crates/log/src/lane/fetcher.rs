@@ -4,6 +4,9 @@
 //! of a lane share a rate limit, so heartbeats and entries never wait behind them. The store
 //! requests only the files that it lacks. After a failure the next attempt uses the next peer.
 //!
+//! A source first has a fixed time for each reply, so that a faster one replaces it. Once every source
+//! has failed, the slow link is probably this node's, and a transfer lasts while its bytes arrive.
+//!
 //! A replica that cannot continue accepts a peer's damaged files, but only after it has asked every
 //! other reachable peer for intact ones.
 
@@ -57,6 +60,8 @@ struct Fetch {
     connection: ConnectionId,
     stage: Stage,
     deadline: MonotonicTime,
+    /// The bytes that `connection` had received at the last poll.
+    received_bytes: u64,
 }
 
 /// The failed transfers since a replica began to need a checkpoint.
@@ -167,7 +172,15 @@ impl Fetcher {
             let (connection, stage) = (network.connect(&target), Stage::Starting(now));
             let deadline = now + REPLY_TIMEOUT;
             let source = target.node;
-            let fetch = Fetch { source, min_index, accepts_damage, connection, stage, deadline };
+            let fetch = Fetch {
+                source,
+                min_index,
+                accepts_damage,
+                connection,
+                stage,
+                deadline,
+                received_bytes: 0,
+            };
             self.fetches.insert(group, fetch);
         }
     }
@@ -224,6 +237,16 @@ impl Fetcher {
         let now = io.lane.now.monotonic;
         for (group, mut fetch) in std::mem::take(&mut self.fetches) {
             let replica = replicas.get_mut(&group).expect("a removal cancels the fetch");
+            let received_bytes = io.network.get_received_bytes(fetch.connection);
+            let is_retry = (self.attempts.get(&group))
+                .is_some_and(|attempts| attempts.failure_times.contains_key(&fetch.source));
+            // `NotReady` replies are no progress.
+            if std::mem::replace(&mut fetch.received_bytes, received_bytes) != received_bytes
+                && is_retry
+                && !matches!(fetch.stage, Stage::Starting(_))
+            {
+                fetch.deadline = now + REPLY_TIMEOUT;
+            }
             let stage = std::mem::replace(&mut fetch.stage, Stage::Completed);
             fetch.stage = self.advance_stage(io, (group, replica), &mut fetch, stage)?;
             let attempts = self.attempts.entry(group).or_default();

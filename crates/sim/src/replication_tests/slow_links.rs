@@ -61,3 +61,48 @@ fn a_leader_whose_large_frames_arrive_far_below_the_peak_rate_is_replaced() {
 fn a_slow_leader_is_replaced_without_an_earlier_fast_transfer() {
     require_slow_leader_replacement(0);
 }
+
+/// The follower's link is fast for too short a time to complete a transfer, so each attempt has a piece
+/// that arrives for `piece_duration`.
+fn require_catch_up_with_slow_pieces(piece_duration: Duration) {
+    run_scenario(3, 3, |simulation, nodes| {
+        let config = &mut simulation.world.config;
+        (config.store.seal_size_bytes, config.replication.dead_node_timeout) =
+            (1 << 10, 3600 * SECOND);
+        simulation.disable_log_tails(nodes)?;
+        simulation.world.kill_process(nodes[2]);
+        simulation.measure_append_latency(SECOND)?;
+        let applied_index = simulation.fetch_status(nodes[0])?.unwrap().applied_index;
+        simulation.world.network.added_delays.insert(nodes[2], (SECOND / 2, 1.0));
+        simulation.start_node(nodes[2])?;
+        let mut installed_index = Default::default();
+        for _ in 0..20 {
+            simulation.run_for(3 * SECOND)?;
+            for source in &nodes[..2] {
+                simulation.world.network.block_path(*source, nodes[2]);
+                let transfer = (simulation.world.scheduler.now, 1);
+                simulation.world.network.slow_paths.insert((*source, nodes[2]), transfer);
+            }
+            simulation.run_for(piece_duration)?;
+            installed_index = simulation.fetch_status(nodes[2])?.unwrap().applied_index;
+            simulation.world.network.slow_paths.clear();
+            simulation.world.network.unblock_paths(&mut simulation.world.scheduler, |_| true);
+            if installed_index >= applied_index {
+                break;
+            }
+        }
+        assert!(installed_index >= applied_index, "the follower installed no checkpoint");
+        simulation.world.network.added_delays.clear();
+        Ok(())
+    });
+}
+
+#[test]
+fn a_checkpoint_transfer_continues_while_a_piece_is_arriving() {
+    require_catch_up_with_slow_pieces(7 * SECOND);
+}
+
+#[test]
+fn an_export_does_not_expire_while_a_piece_is_being_sent() {
+    require_catch_up_with_slow_pieces(35 * SECOND);
+}

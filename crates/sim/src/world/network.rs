@@ -13,7 +13,7 @@ use rand::RngExt;
 use tailfold_protocol::{
     ConnectionId, MonotonicTime, NodeId,
     codec::{decode_value, decode_value_in, encode_value},
-    machine::{Event, Network, Target},
+    machine::{Event, Network, SegmentCounts, Target},
     message::{Message, UnsupportedMessage},
     version::FormatVersion,
 };
@@ -226,8 +226,11 @@ impl SimulatedNetwork {
                 Endpoint { state: State::Listening, inbox, .. } => !inbox.is_empty(),
                 Endpoint { state, .. } => !matches!(state, State::Reset | State::Closed),
             };
-            let is_reachable =
-                has_peer && !self.is_blocked_toward(connection) && !self.is_blocked_toward(peer);
+            let is_cut_toward = |end| {
+                let path = (self.get_node(get_peer(end)), self.get_node(end));
+                self.is_blocked_toward(end) && !self.slow_paths.contains_key(&path)
+            };
+            let is_reachable = has_peer && !is_cut_toward(connection) && !is_cut_toward(peer);
             let endpoint = self.get_endpoint(connection);
             let timeout = if endpoint.state == State::Connecting {
                 CONNECT_TIMEOUT
@@ -405,6 +408,13 @@ impl Network for LoopNetwork<'_> {
         let path = (self.network.get_node(get_peer(connection)), self.owner.node);
         let transfer = self.network.slow_paths.get(&path);
         transfer.map_or(0, |(start, rate)| (self.scheduler.now.0 - start.0) * rate)
+    }
+
+    fn read_segment_counts(&self, connection: ConnectionId) -> Option<SegmentCounts> {
+        let peer = self.network.endpoints.get(get_peer(connection).0 as usize)?.owner.node;
+        let (start, rate) = self.network.slow_paths.get(&(self.owner.node, peer))?;
+        let sent_count = ((self.scheduler.now.0 - start.0) * rate / 1500) as u32;
+        Some(SegmentCounts { sent_count, retransmitted_count: 0 })
     }
 
     fn get_queued_bytes(&self, connection: ConnectionId) -> usize {

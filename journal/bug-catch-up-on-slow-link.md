@@ -1,0 +1,18 @@
+# A replica on a slow link never caught up from checkpoints
+
+**Found by** a model's independent test with a shaped link. Release 0.3 has it too.
+
+**Symptom.** At 25 Mbit/s, a returning node received three times its store and installed 5 of 24 checkpoints. The next crash stopped 19 shards.
+
+**Cause.** Six lanes requested 24 pieces of 1 MiB at once. A transfer failed if its piece took 5 s, although the bytes were arriving, and
+its retry discarded every piece. Below 7 Mbit/s, the source's timeout of 30 s for an export would have done the same.
+
+**Fix.** Received bytes extend a transfer's deadline, and sent TCP segments extend an export. The first attempt at each source keeps the
+fixed deadline, because otherwise a slow source would hold a replica that has a fast one.
+
+**Rejected.** A limit on the transfers of a node only lowers the bandwidth at which this happens, and slows a catch-up on a fast link.
+
+**Cost.** On a slow link, each shard still loses one attempt for each source. A frozen peer pins an export for 60 s instead of 30 s.
+
+**Tests.** `a_checkpoint_transfer_continues_while_a_piece_is_arriving` and `an_export_does_not_expire_while_a_piece_is_being_sent`. The
+simulator's slow paths now keep their connections open and count segments.
