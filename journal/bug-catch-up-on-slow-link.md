@@ -8,11 +8,15 @@
 its retry discarded every piece. Below 7 Mbit/s, the source's timeout of 30 s for an export would have done the same.
 
 **Fix.** Received bytes extend a transfer's deadline, and sent TCP segments extend an export. The first attempt at each source keeps the
-fixed deadline, because otherwise a slow source would hold a replica that has a fast one.
+fixed deadline, because otherwise a slow source would hold a replica that has a fast one. After a piece has timed out, a shard's
+transfers share a limit of four for the node. Other transfers have no such limit, so a catch-up on a fast link is unchanged.
 
-**Rejected.** A limit on the transfers of a node only lowers the bandwidth at which this happens, and slows a catch-up on a fast link.
+**Tried.** The extended deadline alone installed 10 to 22 of 24 checkpoints. With 24 connections on a queue of 50 ms, many received
+nothing for 5 s.
 
-**Cost.** On a slow link, each shard still loses one attempt for each source. A frozen peer pins an export for 60 s instead of 30 s.
+**Cost.** On a slow link, each shard still loses one attempt for each source. A frozen peer pins an export for 60 s instead of 30 s. If a source
+freezes during a catch-up, the interrupted transfers are repeated four at a time.
 
-**Tests.** `a_checkpoint_transfer_continues_while_a_piece_is_arriving` and `an_export_does_not_expire_while_a_piece_is_being_sent`. The
+**Tests.** `a_checkpoint_transfer_continues_while_a_piece_is_arriving` and `an_export_does_not_expire_while_a_piece_is_being_sent`. `a_slow_fetch_waits_for_a_permit_of_the_node`
+covers only the counting, because the simulator has no bandwidth for connections to share. The
 simulator's slow paths now keep their connections open and count segments.

@@ -6,12 +6,18 @@
 //!
 //! A source first has a fixed time for each reply, so that a faster one replaces it. Once every source
 //! has failed, the slow link is probably this node's, and a transfer lasts while its bytes arrive.
+//! Transfers whose pieces have timed out also share a limit for the whole node, because many
+//! connections on a slow link lose so many packets that some receive nothing.
 //!
 //! A replica that cannot continue accepts a peer's damaged files, but only after it has asked every
 //! other reachable peer for intact ones.
 
 use std::{
     collections::{BTreeMap, BTreeSet},
+    sync::{
+        Arc,
+        atomic::{AtomicUsize, Ordering},
+    },
     time::Duration,
 };
 
@@ -52,6 +58,23 @@ enum Stage {
     Failed(String),
 }
 
+/// One of a node's `MAX_CONCURRENT_FETCHES` transfers that follow the timeout of a piece.
+struct SlowFetchPermit(Arc<AtomicUsize>);
+
+impl SlowFetchPermit {
+    fn try_acquire(fetch_count: &Arc<AtomicUsize>) -> Option<Self> {
+        let increment = |count| (count < MAX_CONCURRENT_FETCHES).then_some(count + 1);
+        fetch_count.fetch_update(Ordering::Relaxed, Ordering::Relaxed, increment).ok()?;
+        Some(Self(fetch_count.clone()))
+    }
+}
+
+impl Drop for SlowFetchPermit {
+    fn drop(&mut self) {
+        self.0.fetch_sub(1, Ordering::Relaxed);
+    }
+}
+
 struct Fetch {
     source: NodeId,
     min_index: LogIndex,
@@ -62,6 +85,7 @@ struct Fetch {
     deadline: MonotonicTime,
     /// The bytes that `connection` had received at the last poll.
     received_bytes: u64,
+    _permit: Option<SlowFetchPermit>,
 }
 
 /// The failed transfers since a replica began to need a checkpoint.
@@ -71,6 +95,7 @@ struct Attempts {
     failure_times: BTreeMap<NodeId, MonotonicTime>,
     /// The sources that have sent a damaged file.
     damaged_sources: BTreeSet<NodeId>,
+    has_piece_timeout: bool,
     next_start_at: MonotonicTime,
 }
 
@@ -166,8 +191,17 @@ impl Fetcher {
         });
         let mut needs: Vec<_> = needs.filter(|(start_at, ..)| *start_at <= now).collect();
         needs.sort_by_key(|(start_at, ..)| *start_at);
-        needs.truncate(MAX_CONCURRENT_FETCHES - self.fetches.len());
         for (_, group, min_index, accepts_damage, target) in needs {
+            if self.fetches.len() == MAX_CONCURRENT_FETCHES {
+                break;
+            }
+            let is_slow = self.attempts[&group].has_piece_timeout;
+            let permit = is_slow
+                .then(|| SlowFetchPermit::try_acquire(&lane.node.slow_fetch_count))
+                .flatten();
+            if is_slow && permit.is_none() {
+                continue;
+            }
             tracing::debug!(%group, %min_index, source = %target.node, "fetching a checkpoint");
             let (connection, stage) = (network.connect(&target), Stage::Starting(now));
             let deadline = now + REPLY_TIMEOUT;
@@ -180,6 +214,7 @@ impl Fetcher {
                 stage,
                 deadline,
                 received_bytes: 0,
+                _permit: permit,
             };
             self.fetches.insert(group, fetch);
         }
@@ -320,7 +355,11 @@ impl Fetcher {
                 None => Stage::Loading(job),
             },
             stage @ Stage::Failed(_) => stage,
-            _ if now >= fetch.deadline => Stage::Failed("the peer did not reply in time".into()),
+            stage if now >= fetch.deadline => {
+                self.attempts.entry(group).or_default().has_piece_timeout |=
+                    matches!(stage, Stage::AwaitingPiece(..));
+                Stage::Failed("the peer did not reply in time".into())
+            }
             Stage::Starting(start_at) if now >= start_at => {
                 let request = TransferMessage::Begin { group, min_index: fetch.min_index };
                 send_transfer_message(io.network, fetch.connection, request);
@@ -342,5 +381,20 @@ fn select_final_stage(is_import_used: bool) -> Stage {
     match is_import_used {
         true => Stage::Completed,
         false => Stage::Failed("the checkpoint no longer fits the local state".into()),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_slow_fetch_waits_for_a_permit_of_the_node() {
+        let fetch_count = Arc::default();
+        let acquire_permit = || SlowFetchPermit::try_acquire(&fetch_count);
+        let mut permits = Vec::from_iter(std::iter::from_fn(acquire_permit).take(100));
+        assert_eq!(permits.len(), MAX_CONCURRENT_FETCHES);
+        permits.pop();
+        assert!(acquire_permit().is_some());
     }
 }

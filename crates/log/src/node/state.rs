@@ -41,6 +41,8 @@ pub struct NodeState {
     pub input_rate: tailfold_health::NodeInputRate,
     /// The size of the entries before their checkpoints that all replicas keep in memory.
     pub log_tail_bytes: AtomicU64,
+    /// The running checkpoint transfers, of all lanes, that repeat one whose piece timed out.
+    pub slow_fetch_count: Arc<AtomicUsize>,
     /// Whether the node could not restore its replicas, and has no sign yet that their groups have run.
     /// It then creates no replica and answers for none, so its next start can still restore them.
     is_awaiting_cluster: AtomicBool,
@@ -78,6 +80,7 @@ impl NodeState {
             clock_samples: SharedClockSamples::default(),
             input_rate: Default::default(),
             log_tail_bytes: AtomicU64::new(0),
+            slow_fetch_count: Arc::default(),
             is_awaiting_cluster: AtomicBool::new(false),
             map: Mutex::new(config.initial_map.clone()),
             map_version: AtomicU64::new(config.initial_map.version),
