@@ -136,10 +136,9 @@ impl Streams {
             return Err(Error::ProducerExpired);
         }
         let stream = self.open_stream(id, rules)?;
-        let had_history = stream.has_history();
         let verdict = stream.state.accept_part(header);
-        // A removal also fences the pipeline. Its part must not hide that removal from the next one.
-        if had_history || header.evidence.is_none() || verdict != Err(Error::ProducerExpired) {
+        // A refused part leaves no sequence here, so it must not hide any shard's removal of the stream.
+        if header.evidence.is_none() || verdict.is_ok() {
             stream.last_active_at = rules.time;
             stream.has_received_part = rules.version >= FormatVersion::V3;
         }
@@ -284,6 +283,34 @@ mod tests {
         };
         assert_eq!(streams.accept_part(build_id(0), &header, &rules), Err(Error::ProducerExpired));
         assert_eq!(streams.build_report(build_id(0)).last_active_at, Timestamp::default());
+    }
+
+    #[test]
+    fn a_refused_part_is_no_activity_of_a_stream_that_has_earlier_parts() {
+        let (mut streams, first_rules) = (Streams::default(), build_rules(Duration::ZERO));
+        streams.resume_stream(build_id(0), (0, Some(7)), &first_rules).unwrap();
+        let build_header = |first, predecessor_end, pipeline_id| {
+            let batch = BatchId { first, end: first + 1, checksum: 0 };
+            PartHeader {
+                epoch: 0,
+                batch,
+                record_count: 1,
+                predecessor_end,
+                complete_end: 0,
+                start: 0,
+                expired_through: None,
+                evidence: Some(PartEvidence {
+                    pipeline_id,
+                    whole_batch: batch,
+                    fingerprints: None,
+                }),
+            }
+        };
+        streams.accept_part(build_id(0), &build_header(0, 0, 7), &first_rules).unwrap();
+        for header in [build_header(1, 1, 6), build_header(5, 4, 7)] {
+            streams.accept_part(build_id(0), &header, &build_rules(DAY)).unwrap_err();
+            assert_eq!(streams.build_report(build_id(0)).last_active_at, first_rules.time);
+        }
     }
 
     #[test]

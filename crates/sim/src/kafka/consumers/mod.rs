@@ -148,6 +148,8 @@ async fn fill_group_table(
     groups: Vec<Arc<Group>>,
 ) -> Result<(), Violation> {
     const CONNECTION_COUNT: usize = 64;
+    /// Exceeds the table. An isolated gateway names a substitute for every group, and never refuses one.
+    const MAX_REQUEST_COUNT: usize = 2100;
     let exists = |group: &Arc<Group>| {
         group.update_history(|history, state| history.is_recently_used(state.true_time))
     };
@@ -160,7 +162,7 @@ async fn fill_group_table(
     let create_groups = async |connection_index| {
         let mut connection = context.connect(context.draw_item(&GATEWAYS)).await?;
         let names = (0..).map(|index| format!("unused-{connection_index}-{index}"));
-        for name in names.filter(|name| locate_group(name) == shard) {
+        for name in names.filter(|name| locate_group(name) == shard).take(MAX_REQUEST_COUNT) {
             let request = FindCoordinatorRequest::default().with_key(name.into());
             let response = connection.exchange_request(2, &request, REQUEST_TIMEOUT).await?;
             // A jump of the clocks can remove one of `groups`, which then needs a free slot.
