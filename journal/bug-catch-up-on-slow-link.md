@@ -15,7 +15,8 @@ transfers share a limit of four for the node. Other transfers have no such limit
 nothing for 5 s.
 
 **Result.** At 25 Mbit/s, all 24 checkpoints are installed in 3 of 3 runs, with about 200 MB received for a store of 117 MB. With an emptied disk,
-23 of 24 were installed in one run, whose second crash came after twice the store's transfer time.
+23 of 24 were installed in one run, whose second crash came after twice the store's transfer time, and all in one that allowed three
+times. At 10 Mbit/s, all were installed in one run.
 
 **Cost.** On a slow link, each shard still loses one attempt for each source. A frozen peer pins an export for 60 s instead of 30 s. If a source
 freezes during a catch-up, the interrupted transfers are repeated four at a time.
