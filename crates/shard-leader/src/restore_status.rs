@@ -12,7 +12,8 @@ use crate::status::Describer;
 
 impl Describer<'_, '_> {
     /// Omits the work that waits for an operator: the inputs of paused workloads, and the messages
-    /// to a missing application or beyond a quota. Also omits the applications that cannot affect a timer.
+    /// to a missing application or beyond a quota, with the inputs and timers of an application whose
+    /// outbox they fill. Also omits the applications that cannot affect a timer.
     pub fn describe_restore_pause(&self) -> Option<RestoreStatus> {
         let state = self.state;
         let (pause, counters) = (state.restore_pause?, state.counters);
@@ -29,6 +30,12 @@ impl Describer<'_, '_> {
             state.channels.outbox.list_channels().map(|(destination, _)| destination);
         let mut busy_apps: BTreeSet<_> =
             destinations.filter(is_deliverable).map(Destination::get_sender).collect();
+        let outbox = &state.channels.outbox;
+        let senders = outbox.list_channels().map(|(destination, _)| destination.get_sender());
+        let blocked_apps: BTreeSet<_> = senders
+            .filter(|app| !busy_apps.contains(app))
+            .filter(|app| !self.isolation.has_buffer_credit(*app, outbox.get_sender_bytes(*app)))
+            .collect();
         busy_apps.extend(state.list_unheld_deadlines().map(|(app, _)| app));
         let mut has_runnable_inputs =
             counters.processed_input_count + counters.paused_input_count < counters.input_count;
@@ -36,14 +43,15 @@ impl Describer<'_, '_> {
             busy_apps.extend(self.list_input_waits().map(|wait| wait.app));
         }
         let exempt_apps = self.context.cluster_map.list_drain_exempt_apps();
-        if !exempt_apps.is_empty() {
+        let ignored_apps = &exempt_apps | &blocked_apps;
+        if !ignored_apps.is_empty() {
             // The summary can miss only inputs that arrived during its pass, which count as activity.
             let mut progress = self.summary.progress.iter();
             has_runnable_inputs &= progress.any(|(app, progress)| {
-                progress.oldest_input.is_some() && !exempt_apps.contains(app)
+                progress.oldest_input.is_some() && !ignored_apps.contains(app)
             });
         }
-        busy_apps.retain(|app| !exempt_apps.contains(app));
+        busy_apps.retain(|app| !ignored_apps.contains(app));
         let is_idle = pause.phase == RestorePhase::Draining
             && !has_runnable_inputs
             && busy_apps.is_empty()

@@ -47,6 +47,13 @@ const ECHO: &str = r#"(module
   (func (export "apply") (param i32 i64 i64)
     (call $send (i32.const 0) (i32.const 4) (i32.const 0) (i32.const 4) (i32.const 0) (i32.const 1))))"#;
 
+/// Each input sends 512 KiB to `absent`, which is never deployed.
+const LARGE_SENDER: &str = r#"(module
+  (import "tailfold" "send" (func $send (param i32 i32 i32 i32 i32 i32)))
+  (memory (export "memory") 9) (data (i32.const 0) "absent")
+  (func (export "apply") (param i32 i64 i64)
+    (call $send (i32.const 0) (i32.const 6) (i32.const 0) (i32.const 6) (i32.const 0) (i32.const 524288))))"#;
+
 async fn append_action(fixture: &Fixture, key: &str, action: &str) -> Value {
     append_input(fixture, "payments", key, action).await
 }
@@ -255,4 +262,23 @@ async fn new_inputs_follow_the_overdue_timers_of_a_restore_without_a_pause() {
         wait_until("the capture is processed", is_captured).await.unwrap();
         assert_eq!(read_outputs(&fixture, key).await, "expired\ncaptured\n", "key={key}");
     }
+}
+
+#[tokio::test]
+async fn the_drain_does_not_wait_for_inputs_behind_an_outbox_of_undeliverable_messages() {
+    let directory = tempfile::tempdir().unwrap();
+    let archive = Some(create_directory_archive(directory.path()));
+    let mut fixture = Fixture::start_with(|options| options.settings.archive = archive).await;
+    fixture.send("PUT /v1/apps/sender?send_to=absent", LARGE_SENDER).await.parse_json();
+    wait_for_backup(&fixture).await;
+    fixture.restore_paused_cluster(None, None);
+    // The outbox is full after 128 of them.
+    for number in 0..200 {
+        append_input(&fixture, "sender", "k", &number.to_string()).await;
+    }
+    let reply = fixture.run_command("resume --all --timeout 60s", "").await;
+    assert!(reply.status == 0 && reply.stderr.contains("undeliverable messages"), "{reply:?}");
+    let status = fixture.get("/v1/status").await.parse_json();
+    assert_eq!(status["has_restore_pause"], false);
+    assert!(status["totals"]["waiting_input_count"].as_u64() > Some(0), "{status}");
 }
