@@ -1,6 +1,6 @@
 //! Reads the inputs in the checkpoints and the WAL of a log node that is not running.
 
-use std::{path::Path, sync::Arc};
+use std::{ops::Range, path::Path, sync::Arc};
 
 use tailfold_backup::open_sources;
 use tailfold_protocol::{
@@ -49,20 +49,77 @@ pub fn open_inspection_storage(config: Option<&NodeConfig>) -> Result<Storage, S
     Ok(storage)
 }
 
+struct StoredKey {
+    record: KeyRecord,
+    hash: u128,
+    /// The number of the shard's inputs that match `record`.
+    input_count: u32,
+}
+
 /// The hashes of a shard's idempotency keys, sorted by their records.
 #[derive(Default)]
-pub struct KeyHashes(Vec<(KeyRecord, u128)>);
+pub struct KeyHashes(Vec<StoredKey>);
 
 impl KeyHashes {
     /// Returns the hash of the key that was saved with the offset, timestamp and payload of `input`.
-    /// A key's record names no workload, so several can match, and the result is then `Some(None)`.
+    /// A key's record names no workload, so several keys or inputs can match. The result is then `Some(None)`.
     pub fn find_hash(&self, input: &InputRecord<'_>) -> Option<Option<u128>> {
+        match &self.0[self.find_matches(input)] {
+            [] => None,
+            [StoredKey { hash, input_count: 1, .. }] => Some(Some(*hash)),
+            _ => Some(None),
+        }
+    }
+
+    fn find_matches(&self, input: &InputRecord<'_>) -> Range<usize> {
         let InputRecord { offset, timestamp, data, .. } = *input;
         let expected = KeyRecord { offset, timestamp, payload_hash: hash_payload(data) };
-        let start = self.0.partition_point(|(record, _)| *record < expected);
-        let mut matches = self.0[start..].iter().take_while(|(record, _)| *record == expected);
-        matches.next().map(|(_, hash)| matches.next().is_none().then_some(*hash))
+        let start = self.0.partition_point(|key| key.record < expected);
+        start..self.0.partition_point(|key| key.record <= expected)
     }
+
+    /// Reads the inputs after `time` of every application. After an error, all hashes are ambiguous. Blocks.
+    fn count_inputs(
+        &mut self,
+        store: &GroupStore,
+        workloads: &WorkloadTable,
+        time: Timestamp,
+    ) -> Result<(), StorageError> {
+        if self.0.is_empty() {
+            return Ok(());
+        }
+        let mut count_batch = |inputs: &InputBatch| {
+            for input in inputs.iter() {
+                let matches = self.find_matches(&input.map_err(StorageError::Malformed)?);
+                self.0[matches].iter_mut().take(1).for_each(|key| key.input_count += 1);
+            }
+            Ok(())
+        };
+        (workloads.iter_from(WorkloadIndex(0)))
+            .try_for_each(|(index, _)| visit_batches(store, index, time, &mut count_batch))
+            .inspect_err(|_| self.0.iter_mut().for_each(|key| key.input_count = 0))
+    }
+}
+
+/// Passes the inputs of `workload` that are stamped after `time` to `visit`. Blocks.
+fn visit_batches<E: From<StorageError>>(
+    store: &GroupStore,
+    workload: WorkloadIndex,
+    time: Timestamp,
+    mut visit: impl FnMut(&InputBatch) -> Result<(), E>,
+) -> Result<(), E> {
+    let mut from = match store.plan_read(Query::OffsetAtTime { workload, time }).execute()? {
+        ReadResult::Offset(offset) => offset,
+        other => unreachable!("OffsetAtTime returned {other:?}"),
+    };
+    while let query = (Query::Inputs { workload, from, limit: u32::MAX })
+        && let ReadResult::Inputs(inputs) = store.plan_read(query).execute()?
+        && let Some(last) = inputs.iter().last()
+    {
+        from = last.map_err(StorageError::Malformed)?.offset + 1;
+        visit(&inputs)?;
+    }
+    Ok(())
 }
 
 /// Passes the retained inputs of `app` in `shard` that are stamped after `time` to `visit`, by
@@ -97,24 +154,16 @@ pub fn visit_stored_inputs<E: From<StorageError>>(
     }
     // A damaged file of keys is reported after the inputs.
     let mut key_hashes = KeyHashes::default();
-    let key_result = store.visit_keys(time, |hash, record| key_hashes.0.push((record, hash)));
-    key_hashes.0.sort_unstable();
+    let key_result = store.visit_keys(time, |hash, record| {
+        key_hashes.0.push(StoredKey { record, hash, input_count: 0 });
+    });
+    key_hashes.0.sort_unstable_by_key(|key| key.record);
+    let count_result = key_hashes.count_inputs(&store, &state.workloads, time);
     let workloads = state.workloads.iter_from(WorkloadIndex(0));
     for (index, workload) in workloads.filter(|(_, workload)| workload.app == app) {
-        let mut from =
-            match store.plan_read(Query::OffsetAtTime { workload: index, time }).execute()? {
-                ReadResult::Offset(offset) => offset,
-                other => unreachable!("OffsetAtTime returned {other:?}"),
-            };
-        while let query = (Query::Inputs { workload: index, from, limit: u32::MAX })
-            && let ReadResult::Inputs(inputs) = store.plan_read(query).execute()?
-            && let Some(last) = inputs.iter().last()
-        {
-            from = last.map_err(StorageError::Malformed)?.offset + 1;
-            visit(&workload.key, &inputs, &key_hashes)?;
-        }
+        visit_batches(&store, index, time, |inputs| visit(&workload.key, inputs, &key_hashes))?;
     }
-    key_result?;
+    key_result.and(count_result)?;
     let reason = format!("the WAL does not continue the checkpoint at index {}", base.index);
     log.map(drop).ok_or_else(|| StorageError::Corrupt { path, reason }.into())
 }

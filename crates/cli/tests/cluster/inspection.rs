@@ -134,3 +134,38 @@ async fn prints_archived_inputs_with_the_hashes_of_their_idempotency_keys() -> R
     assert_eq!(run_inspect(&data_directory, &arguments).await, Ok(text));
     Ok(())
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn prints_no_hash_that_matches_the_inputs_of_two_workloads() -> Result<()> {
+    let _permit = acquire_cluster_permit().await;
+    let directory = tempfile::tempdir()?;
+    let mut options =
+        LocalOptions { log_node_count: 1, agent_count: 1, ..LocalOptions::new(BINARY) };
+    (options.settings.shard_count, options.settings.lane_count) = (1, 1);
+    let mut cluster = LocalCluster::open(&directory.path().join("cluster"), options)?;
+    block_in_place(|| cluster.start_nodes().and_then(|()| cluster.wait_until_ready()))?;
+    let client = Client::connect(cluster.get_client_config()).await?;
+    let app = deploy_guest(&client, GUEST).await?;
+    // The records of one batch have the same timestamp.
+    let mut batch = client.create_batch();
+    for (key, idempotency_key, data) in
+        [("keyed", "1", "a"), ("keyless", "", "a"), ("unique", "2", "b")]
+    {
+        let [idempotency_key, data] = [idempotency_key, data].map(str::as_bytes);
+        batch.push(&AppendRecord { app, key, idempotency_key, data })?;
+    }
+    for result in client.append_batch(batch).await {
+        result?;
+    }
+    block_in_place(|| cluster.stop_nodes());
+
+    let data_directory = &cluster.describe_cluster().nodes[0].data_dir;
+    let text = run_inspect(data_directory, &["--inputs", GUEST.get_app_name()]).await.unwrap();
+    let is_ambiguous = |line| {
+        let line: Value = serde_json::from_str(line).unwrap();
+        line.get("idempotency_key_hash").map(Value::is_null)
+    };
+    let actual: Vec<_> = text.lines().map(is_ambiguous).collect();
+    assert_eq!(actual, [Some(true), Some(true), Some(false)], "{text}");
+    Ok(())
+}
