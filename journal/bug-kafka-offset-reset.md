@@ -22,23 +22,23 @@ for members and takeovers are unchanged.
 - Looking for the close without sending anything. After a partition, TCP retransmits the request before the close.
 - A retriable error as the probe. Admin clients do not retry it.
 - Probing every commit, which would limit a consumer to 10 a second.
-- A probe alone after a takeover. A client can give up on a frozen gateway and keep its socket open.
+- Probing after a takeover instead of refusing. It would help admin clients, but that refusal also holds behind a proxy.
+
+**Tried and undone.** After a takeover, a request without a member id was probed instead of refused, if `TCP_INFO` showed that it had arrived
+after the takeover. A model's independent test broke that with librdkafka and no proxy. A reset timed out in a partition, and the client kept
+its socket open. TCP retransmitted it after the group had moved away and back, so it passed both checks and replaced a later commit. The
+gateway receives the same segments as for a new reset, and a refusal is less harmful than a wrong offset. The attempt had also weakened
+`a_delayed_change_does_not_overwrite_a_commit_at_another_gateway`, which again leaves its connections open.
 
 **Cost.** A probed change takes 100 ms more.
 
 **What remains.** A TCP proxy acknowledges the byte itself. If it forwards the close over 100 ms after the request, the gateway receives the
-same segments as for a reset, so no fix exists that admits resets.
-
-**After a takeover.** Every connection from before a takeover was refused once, although its admin client had just found the coordinator
-through another connection. A request without a member id is now probed instead, if `TCP_INFO` shows that it arrived after the takeover.
-One that waited in a frozen gateway's socket, or that causes the takeover itself, is still refused: it may have been sent while the other
-gateway coordinated. The cost is that the proxy's case above now extends across a takeover.
+same segments as for a reset, so no fix exists that admits resets. An admin client is still refused once after a takeover.
 
 **Tests.** In `interface::kafka::stale_commits`: `a_delayed_commit_does_not_overwrite_one_of_a_later_connection`,
 `a_delayed_change_does_not_undo_one_of_an_earlier_connection` and `an_admin_client_resets_the_offset_that_a_later_connection_has_committed`.
 The expected failures are `a_delayed_commit_whose_close_is_withheld_does_not_overwrite_a_later_one` and
-`an_admin_client_resets_an_offset_at_an_outdated_coordinator`. The takeover's tests are `an_admin_client_resets_an_offset_after_a_takeover`
-and `a_change_that_arrives_before_a_takeover_is_refused_on_an_open_connection`.
+`an_admin_client_resets_an_offset_after_a_takeover`.
 
 **A regression of the probe.** A model's independent test found that any later connection's commit during the probe
 refused a live admin client. Only a change that the request would replace does so now. Test:

@@ -10,12 +10,8 @@ use std::{
     time::Duration,
 };
 
-use tailfold_transport::{DeliveryState, measure_data_age, read_delivery_state};
-use tokio::{
-    io::AsyncWrite,
-    sync::Notify,
-    time::{Instant, sleep},
-};
+use tailfold_transport::{DeliveryState, read_delivery_state};
+use tokio::{io::AsyncWrite, sync::Notify, time::sleep};
 
 use crate::{error::ConnectionError, frames::write_frame};
 
@@ -34,11 +30,6 @@ pub(crate) struct PeerProbe {
 impl PeerProbe {
     pub fn new(descriptor: Option<RawFd>) -> Self {
         Self { descriptor, requested: Notify::new(), is_sent: AtomicBool::new(false) }
-    }
-
-    /// Returns when the kernel received the peer's last request, also if this process was frozen.
-    pub fn read_arrival_time(&self) -> Option<Instant> {
-        Instant::now().checked_sub(measure_data_age(self.descriptor?)?)
     }
 
     /// Returns whether the peer had the connection open after this call started. The response to the

@@ -35,11 +35,6 @@ pub fn measure_peer_silence(descriptor: RawFd) -> Option<Duration> {
         .then(|| Duration::from_millis(silence_ms.into()))
 }
 
-/// Returns the time since the kernel last received data.
-pub fn measure_data_age(descriptor: RawFd) -> Option<Duration> {
-    read_tcp_info(descriptor).map(|info| Duration::from_millis(info.tcpi_last_data_recv.into()))
-}
-
 /// Returns the number of bytes that the peer's kernel has acknowledged.
 pub fn count_acknowledged_bytes(descriptor: RawFd) -> Option<u64> {
     read_tcp_info(descriptor).map(|info| info.tcpi_bytes_acked)

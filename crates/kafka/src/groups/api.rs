@@ -129,15 +129,10 @@ impl GroupApi<'_> {
         + 'static,
     ) -> Result<T, Refusal> {
         let connection = self.stamp.0.lock().ok_or(FENCED_CODE);
-        let (counter, arrived_at) =
-            (self.coordinators.stamps.clone(), self.probe.read_arrival_time());
+        let counter = self.coordinators.stamps.clone();
         let operation = self.run_operation(name, move |group, now| {
-            let stamps = RequestStamps {
-                connection: connection?,
-                confirmed_at,
-                arrived_at,
-                now: counter.take_stamp(),
-            };
+            let stamps =
+                RequestStamps { connection: connection?, confirmed_at, now: counter.take_stamp() };
             change(group, now, stamps)
         });
         let result = operation.await;

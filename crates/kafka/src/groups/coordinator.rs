@@ -123,7 +123,7 @@ async fn coordinate_group(
         return Ok(());
     };
     let fence = coordinators.open_fence(key);
-    fence.lock().record_load(&stored, (coordinators.stamps.take_stamp(), Instant::now()));
+    fence.lock().record_load(&stored, coordinators.stamps.take_stamp());
     // The members' timeouts count only the time in which the coordinator could receive heartbeats.
     // `now` therefore stops at `deadline` while the gateway is frozen or waits for the shard.
     let [mut now, mut deadline, mut used_at, mut measured_at, mut renewed_at] = [Instant::now(); 5];

@@ -6,8 +6,7 @@
 //! connection.
 //!
 //! Clients without a member id cannot be told apart, and admin clients do not retry a refusal. So if
-//! another connection's change has overtaken theirs, or a takeover has preceded its arrival, a
-//! [`crate::peer_probe`] decides.
+//! another connection's change has overtaken theirs, a [`crate::peer_probe`] decides.
 
 use std::{
     collections::BTreeMap,
@@ -23,7 +22,6 @@ use tailfold_protocol::{
     AppId, GroupId,
     kafka::{GroupOffsets, StoredGroup},
 };
-use tokio::time::Instant;
 
 /// Clients find the coordinator again and retry.
 pub(super) const FENCED_CODE: ResponseError = ResponseError::CoordinatorNotAvailable;
@@ -75,8 +73,6 @@ pub(super) struct RequestStamps {
     pub connection: Stamp,
     /// The client still had the connection open after this.
     pub confirmed_at: Option<Stamp>,
-    /// `None` if the socket does not report it.
-    pub arrived_at: Option<Instant>,
     pub now: Stamp,
 }
 
@@ -87,30 +83,17 @@ pub(super) struct ChangeFence {
     pub revision: u64,
     /// No other gateway has coordinated the group since then.
     takeover: Stamp,
-    takeover_time: Option<Instant>,
     takeover_generation_id: i32,
     commits: BTreeMap<(AppId, GroupId), Change>,
     deletion: Change,
 }
 
 impl ChangeFence {
-    pub fn record_load(&mut self, stored: &StoredGroup, (now, time): (Stamp, Instant)) {
+    pub fn record_load(&mut self, stored: &StoredGroup, now: Stamp) {
         // A load adds 2, and the last write can have failed. Another gateway's load adds 2 more.
         if !(self.revision + 1..=self.revision + 2).contains(&stored.revision) {
-            // The other gateway can have changed any offset, like a deletion.
-            let deletion = Change {
-                connection: now,
-                member_id: String::new(),
-                admitted_at: now,
-                latest_connection: now,
-            };
-            *self = Self {
-                takeover: now,
-                takeover_time: Some(time),
-                takeover_generation_id: stored.generation.id,
-                deletion,
-                ..Self::default()
-            };
+            let takeover_generation_id = stored.generation.id;
+            *self = Self { takeover: now, takeover_generation_id, ..Self::default() };
         }
         self.revision = stored.revision;
     }
@@ -125,14 +108,12 @@ impl ChangeFence {
     ) -> Result<bool, ResponseError> {
         let connection = stamps.connection;
         let mut commits = offsets.keys().filter_map(|partition| self.commits.get(partition));
-        if !member_id.is_empty() {
-            if (connection < self.takeover && generation_id <= self.takeover_generation_id)
-                || commits.any(|last| last.member_id == member_id && connection < last.connection)
-            {
+        if connection < self.takeover && generation_id <= self.takeover_generation_id {
+            return Err(FENCED_CODE);
+        } else if !member_id.is_empty() {
+            if commits.any(|last| last.member_id == member_id && connection < last.connection) {
                 return Err(FENCED_CODE);
             }
-        } else if self.precedes_takeover(stamps) {
-            return Err(FENCED_CODE);
         } else if stamps.confirmed_at.is_none() {
             // A commit of this connection has passed the deletions before it.
             let is_overtaken = |partition| {
@@ -154,17 +135,12 @@ impl ChangeFence {
 
     /// Expects `stamps.confirmed_at`.
     pub fn admit_deletion(&mut self, stamps: RequestStamps) -> Result<(), ResponseError> {
-        if self.precedes_takeover(stamps) {
+        if stamps.connection < self.takeover {
             return Err(FENCED_CODE);
         }
         self.check_confirmation(stamps, self.commits.values())?;
         self.deletion.record(stamps, "");
         Ok(())
-    }
-
-    /// Returns whether the request can have arrived while another gateway was the coordinator.
-    fn precedes_takeover(&self, stamps: RequestStamps) -> bool {
-        stamps.connection < self.takeover && stamps.arrived_at <= self.takeover_time
     }
 
     /// The client can have abandoned the request since its confirmation, reconnected, and made a
@@ -193,8 +169,7 @@ mod tests {
             let mut fence = ChangeFence::default();
             let mut commit_offset = |connection, confirmed_at: Option<u64>, now, partition| {
                 let (connection, confirmed_at) = (Stamp(connection), confirmed_at.map(Stamp));
-                let stamps =
-                    RequestStamps { connection, confirmed_at, arrived_at: None, now: Stamp(now) };
+                let stamps = RequestStamps { connection, confirmed_at, now: Stamp(now) };
                 let offset = CommittedOffset { offset: 0, metadata: String::new() };
                 let offsets = [((AppId(0), GroupId(partition)), offset)].into();
                 fence.admit_commit(stamps, ("", -1), &offsets)

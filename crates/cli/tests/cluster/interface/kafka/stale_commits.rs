@@ -1,21 +1,15 @@
 //! Changes of offsets that reach a gateway after their client has retried them elsewhere.
 
-use std::time::Duration;
-
 use kafka_protocol::{
-    ResponseError::{self, CoordinatorNotAvailable, NotCoordinator},
+    ResponseError::CoordinatorNotAvailable,
     messages::{DeleteGroupsRequest, FindCoordinatorRequest, OffsetFetchRequest},
     protocol::{Request, StrBytes},
 };
 use tailfold_bench::kafka_client::KafkaConnection;
 use tailfold_protocol::{NodeId, Role};
-use tokio::time::sleep;
 
 use super::support::{Peer, build_commit_request, get_group_id, parse_code};
 use crate::{interface::fixture::Fixture, support::wait_until};
-
-/// Exceeds the kernel's resolution for the time at which a request arrives.
-const ARRIVAL_RESOLUTION: Duration = Duration::from_millis(20);
 
 fn build_deletion() -> DeleteGroupsRequest {
     DeleteGroupsRequest::default().with_groups_names(vec![get_group_id()])
@@ -45,43 +39,16 @@ async fn a_delayed_change_does_not_overwrite_a_commit_at_another_gateway() {
     let no_member = (&StrBytes::default(), -1);
     let mut consumer = move_group(&fixture, 0).await;
     assert_eq!(consumer.commit_offset(no_member, 10).await, Ok(()));
-    let administrator = connect_to_gateway(&fixture, 0).await;
+    let mut administrator = connect_to_gateway(&fixture, 0).await;
     assert_eq!(move_group(&fixture, 1).await.commit_offset(no_member, 20).await, Ok(()));
     let mut peer = move_group(&fixture, 0).await;
-    sleep(ARRIVAL_RESOLUTION).await;
 
-    let response = abandon_request(consumer, build_commit_request(no_member, 100)).await;
-    let error_code = response.topics[0].partitions[0].error_code;
-    assert_eq!(parse_code(error_code), Err(CoordinatorNotAvailable));
-    let error_code = abandon_request(administrator, build_deletion()).await.results[0].error_code;
+    assert_eq!(consumer.commit_offset(no_member, 100).await, Err(CoordinatorNotAvailable));
+    assert!(consumer.0.exchange_request(&OffsetFetchRequest::default()).await.is_err());
+    let error_code = administrator.send_request(build_deletion()).await.results[0].error_code;
     assert_eq!(parse_code(error_code), Err(CoordinatorNotAvailable));
     assert_eq!(peer.fetch_committed_offset().await, Ok(Some(20)));
     assert_eq!(peer.commit_offset(no_member, 30).await, Ok(()));
-}
-
-/// Commits 20 at gateway 1, and then 100 at gateway 0 without finding the coordinator. Returns the
-/// connection and the result of the commit that causes the takeover.
-async fn commit_at_outdated_coordinator(fixture: &Fixture) -> (Peer, Result<(), ResponseError>) {
-    let no_member = (&StrBytes::default(), -1);
-    let mut consumer = connect_to_gateway(fixture, 0).await;
-    assert_eq!(move_group(fixture, 1).await.commit_offset(no_member, 20).await, Ok(()));
-    let mut result = Err(NotCoordinator);
-    wait_until("the other gateway's lease has ended", async || {
-        result = consumer.commit_offset(no_member, 100).await;
-        result != Err(NotCoordinator)
-    })
-    .await
-    .unwrap();
-    (consumer, result)
-}
-
-#[tokio::test(flavor = "multi_thread")]
-async fn a_change_that_arrives_before_a_takeover_is_refused_on_an_open_connection() {
-    let fixture = Fixture::start_with(|options| options.gateway_count = 2).await;
-    let (mut consumer, result) = commit_at_outdated_coordinator(&fixture).await;
-    assert_eq!(result, Err(CoordinatorNotAvailable));
-    assert!(consumer.0.exchange_request(&OffsetFetchRequest::default()).await.is_err());
-    assert_eq!(move_group(&fixture, 0).await.fetch_committed_offset().await, Ok(Some(20)));
 }
 
 /// Sends `request` and closes the connection for writing, as a client that abandons the request
@@ -161,24 +128,15 @@ async fn a_delayed_commit_whose_close_is_withheld_does_not_overwrite_a_later_one
     assert_eq!(offset, Some(20), "the delayed commit took effect");
 }
 
+/// A gateway that was frozen receives the same request from a client that has moved on.
 #[tokio::test(flavor = "multi_thread")]
+#[should_panic(expected = "the reset is refused")]
 async fn an_admin_client_resets_an_offset_after_a_takeover() {
     let fixture = Fixture::start_with(|options| options.gateway_count = 2).await;
     let no_member = (&StrBytes::default(), -1);
     let mut administrator = connect_to_gateway(&fixture, 0).await;
-    let mut tool = connect_to_gateway(&fixture, 0).await;
     for index in [1, 0] {
         assert_eq!(move_group(&fixture, index).await.commit_offset(no_member, 20).await, Ok(()));
     }
-    sleep(ARRIVAL_RESOLUTION).await;
     assert_eq!(administrator.commit_offset(no_member, 0).await, Ok(()), "the reset is refused");
-    assert_eq!(tool.send_request(build_deletion()).await.results[0].error_code, 0);
-}
-
-/// The gateway receives the same request from a client that has given up without closing its socket.
-#[tokio::test(flavor = "multi_thread")]
-#[should_panic(expected = "the reset is refused")]
-async fn an_admin_client_resets_an_offset_at_an_outdated_coordinator() {
-    let fixture = Fixture::start_with(|options| options.gateway_count = 2).await;
-    assert_eq!(commit_at_outdated_coordinator(&fixture).await.1, Ok(()), "the reset is refused");
 }
