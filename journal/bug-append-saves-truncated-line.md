@@ -8,4 +8,7 @@
 
 **Fix.** It covers the last line too.
 
+A model's independent test of that fix found that a cut after a number's `-`, `.` or `e` still passed, because `serde_json` reports it as
+an invalid number instead of an early end. A line without an ending is now also tested with `0` appended.
+
 **Test.** `rejects_input_that_lines_would_split_wrongly`.

@@ -247,8 +247,12 @@ fn is_compressed(first_line: &[u8]) -> bool {
 
 /// Returns whether `line`, with its ending, opens a JSON object or array that only more input can complete.
 fn starts_multiline_json(line: &[u8]) -> bool {
+    let is_incomplete =
+        |json: &[u8]| serde_json::from_slice::<IgnoredAny>(json).is_err_and(|error| error.is_eof());
+    // `serde_json` reports a number that ends before a required digit as invalid.
     matches!(line.trim_ascii_start(), [b'{' | b'[', ..])
-        && serde_json::from_slice::<IgnoredAny>(line).is_err_and(|error| error.is_eof())
+        && (is_incomplete(line)
+            || (!line.ends_with(b"\n") && is_incomplete(&[line, b"0"].concat())))
 }
 
 #[cfg(test)]
@@ -326,6 +330,10 @@ mod tests {
             (b"{\"a\":{\"b\":1}\r\n}\r\n", "several lines"),
             (b"{\"a\":1}\n{\"a\":25", "truncated"),
             (b"{\"a\":1}\n{\"a", "truncated"),
+            (b"{\"a\":1}\n{\"a\":-", "truncated"),
+            (b"{\"a\":1}\n{\"a\":-25.", "truncated"),
+            (b"{\"a\":1}\n{\"a\":1e", "truncated"),
+            (b"{\"a\":1}\n[1E+", "truncated"),
             (b"a\0\n\0", "UTF-16"),
             (b"\0a\0\n", "UTF-16"),
         ] {
