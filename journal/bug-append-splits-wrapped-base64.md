@@ -12,6 +12,8 @@ the first line marks such lines as records. The buffer is scanned at the first l
 one fails at the remainder. Waiting for it was rejected, because that would delay a live stream of 48-byte records.
 
 A value of exactly 57 or 48 bytes times N is byte for byte N records of that size. Those are valid, so it stays accepted.
+The same holds for a value of two lines before one that fits on a line, which a model's independent test found: values of 100 and 20
+bytes are byte for byte records of 57, 43 and 20.
 
 **Tests.** `refuses_wrapped_base64_before_its_first_fragment`, `accepts_base64_records_that_have_the_width_of_wrapped_lines`.
 

@@ -17,7 +17,8 @@ use crate::{Client, error::describe_wrong_response};
 const FULL_REQUEST_BYTES: usize = MAX_KEY_QUERY_BATCH_BYTES - 1024;
 
 impl Client {
-    /// Returns what the cluster remembers of an import's earlier runs. It needs the permission to append.
+    /// Returns what the cluster remembers of an import's earlier runs, after advancing the time of
+    /// its shard. It needs the permission to append.
     pub async fn find_import(&self, import: &ImportRef) -> Result<ImportStatus, Error> {
         self.request_import(import, ShardRequest::FindImport(import.clone())).await
     }

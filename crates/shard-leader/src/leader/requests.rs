@@ -98,6 +98,11 @@ impl Leader {
                 self.proposals.push_command(command);
                 self.proposals.push_time_barrier(read);
             }
+            // An idle shard's keys expire only with its next entry.
+            ShardRequest::FindImport(_) if context.consensus.find_exhausted_wal().is_none() => {
+                let read = self.reads.admit_read(PendingRead::new(requester, session, request))?;
+                self.proposals.push_time_barrier(read);
+            }
             ShardRequest::BeginEpoch => {
                 let read = self.reads.admit_read(PendingRead::new(requester, session, request))?;
                 let override_count = context.consensus.get_override_count();

@@ -103,15 +103,25 @@ pub(super) struct PrefixKeys {
     /// Of the prefix and those records.
     input_hash: u64,
     is_import_recorded: bool,
+    /// Whether a lookup has found a saved record since the last batch of a pipe was sent.
+    has_repeated_record: bool,
     continuation: Continuation,
 }
 
 /// Whether a pipe has repeated all records of the earlier runs.
 enum Continuation {
     Unchecked,
-    /// The workload has a saved record at the offset, which follows this many records of the pipe.
-    Incomplete(String, InputOffset, u64),
+    /// The pipe had not repeated these at their latest lookups. The list is not empty.
+    Incomplete(Vec<UnrepeatedRecord>),
     Complete,
+}
+
+/// A saved record that follows the input's last one for its workload.
+struct UnrepeatedRecord {
+    workload_key: String,
+    offset: InputOffset,
+    /// The number in its idempotency key.
+    number: u64,
 }
 
 impl PrefixKeys {
@@ -137,6 +147,7 @@ impl PrefixKeys {
             import: None,
             input_hash: 0,
             is_import_recorded: false,
+            has_repeated_record: false,
             continuation: Continuation::Unchecked,
         }
     }
@@ -216,7 +227,9 @@ impl PrefixKeys {
             self.queued_records.drain(..).zip(statuses)
         {
             if let Some(index) = workload_index {
-                self.workloads[index].record_status(status)?;
+                let workload = &mut self.workloads[index];
+                workload.record_status(status)?;
+                self.has_repeated_record |= workload.unused_at.is_none();
             }
             if let KeyStatus::Used { offset, has_same_payload: false, .. } = status {
                 bail!(
@@ -279,15 +292,15 @@ impl PrefixKeys {
     /// and it lacks a record of an earlier run. Blocks.
     pub(super) fn begin_file(&self, has_several_workloads: bool) -> anyhow::Result<()> {
         let Some(import) = self.import.as_ref().filter(|_| self.has_new_records()) else {
-            return Ok(());
+            return if self.skips_saved_records { Ok(()) } else { self.check_first_saved_key() };
         };
         let file_hash = Some(self.input_hash);
         // An unchanged file has passed the search before.
         if self.check_expiry(import)? != file_hash
             && has_several_workloads
-            && let Some((key, offset)) = self.search_application()?
+            && let Some(record) = self.search_application()?.first()
         {
-            bail!(describe_removed_record(&key, offset));
+            bail!(describe_removed_record(record));
         }
         Ok(block_on(self.client.record_import(import, file_hash))?)
     }
@@ -301,7 +314,10 @@ impl PrefixKeys {
             self.check_expiry(import)?;
             block_on(self.client.record_import(import, None))?;
             self.is_import_recorded = true;
+        } else if self.has_repeated_record {
+            self.check_first_saved_key()?;
         }
+        self.has_repeated_record = false;
         Ok(())
     }
 
@@ -313,33 +329,66 @@ impl PrefixKeys {
             "an earlier run had this --idempotency-prefix and the same first record, and its keys have expired; \
              compare the input with `tailfold read --inputs`, and append the missing lines with another prefix"
         );
+        self.check_first_saved_key()?;
         Ok(status.file_hash)
     }
 
+    /// Fails if the first key that this run found in use has expired since. The keys of later records
+    /// can then have expired too, so that they look new, or are saved again when they are sent.
+    fn check_first_saved_key(&self) -> anyhow::Result<()> {
+        let saved = self.workloads.iter().find(|workload| workload.saved_count > 0);
+        let Some((Workload { key, base_number, .. }, import)) = saved.zip(self.import.as_ref())
+        else {
+            return Ok(());
+        };
+        // This advances the time of the key's shard, which lags while it is idle.
+        block_on(self.client.find_import(&ImportRef { key: key.to_string(), ..*import }))?;
+        let (mut queries, mut buffer) = (KeyQueryBatch::default(), Vec::new());
+        let idempotency_key = format_key(&mut buffer, &self.prefix, base_number + 1);
+        queries.push(&KeyQuery { app: self.app, key, idempotency_key, payload_hash: 0 });
+        ensure!(
+            matches!(block_on(self.client.find_keys(&queries))?[..], [KeyStatus::Used { .. }]),
+            "an earlier run had this --idempotency-prefix, and its keys have expired; compare the \
+             input with `tailfold read --inputs`, and append the missing lines with another prefix"
+        );
+        Ok(())
+    }
+
     /// Returns an error message while a pipe has saved and new records, and has not yet repeated one
-    /// that an earlier run saved. A new record can then be that one under another workload key. Blocks.
+    /// that an earlier run saved. A new record can then be that one under another workload key. Fails if
+    /// the earlier run's keys expire until then. Blocks.
     pub(super) fn find_unrepeated_record(&mut self) -> anyhow::Result<Option<String>> {
-        let count_records = |key: &str| {
-            self.workload_indexes.get(key).map_or(0, |index| self.workloads[*index].record_count)
+        let mut records = match &mut self.continuation {
+            Continuation::Incomplete(records) => std::mem::take(records),
+            Continuation::Complete => return Ok(None),
+            Continuation::Unchecked => match self.find_continued_workload() {
+                Some(_) => self.search_application()?,
+                None => return Ok(None),
+            },
         };
-        let needs_search = match &self.continuation {
-            Continuation::Unchecked => self.find_continued_workload().is_some(),
-            Continuation::Incomplete(key, _, record_count) => count_records(key) > *record_count,
-            Continuation::Complete => false,
-        };
-        if needs_search {
-            self.continuation = match self.search_application()? {
-                Some((key, offset)) => {
-                    let record_count = count_records(&key);
-                    Continuation::Incomplete(key, offset, record_count)
-                }
-                None => Continuation::Complete,
-            };
+        // One unrepeated record decides, so only the end of the list is updated.
+        while (records.last())
+            .is_some_and(|record| record.number < self.get_next_number(&record.workload_key))
+        {
+            let page =
+                records.split_off(records.len().saturating_sub(SEARCHED_WORKLOADS_PER_LOOKUP));
+            let keys = page.into_iter().map(|record| record.workload_key).collect();
+            records.extend(block_on(self.find_next_records(keys))?);
         }
-        Ok(match &self.continuation {
-            Continuation::Incomplete(key, offset, _) => Some(describe_removed_record(key, *offset)),
-            _ => None,
-        })
+        self.check_first_saved_key()?;
+        let message = records.last().map(describe_removed_record);
+        self.continuation = if records.is_empty() {
+            Continuation::Complete
+        } else {
+            Continuation::Incomplete(records)
+        };
+        Ok(message)
+    }
+
+    /// Returns the number after that of the workload's last record in this input.
+    fn get_next_number(&self, key: &str) -> u64 {
+        let workload = self.workload_indexes.get(key).map(|index| &self.workloads[*index]);
+        workload.map_or(0, |workload| workload.base_number + workload.record_count) + 1
     }
 
     fn has_new_records(&self) -> bool {
@@ -352,47 +401,48 @@ impl PrefixKeys {
         continued.filter(|_| self.has_new_records())
     }
 
-    /// Calls [`Self::find_removed_record`] for all of the token's workloads, if the input has both saved
+    /// Calls [`Self::find_removed_records`] for all of the token's workloads, if the input has both saved
     /// and new records.
-    fn search_application(&self) -> Result<Option<(String, InputOffset)>, Error> {
-        let Some(Workload { key, .. }) = self.find_continued_workload() else { return Ok(None) };
+    fn search_application(&self) -> Result<Vec<UnrepeatedRecord>, Error> {
+        let Some(Workload { key, .. }) = self.find_continued_workload() else {
+            return Ok(Vec::new());
+        };
         // The shortest prefix of `key` that the token may list is the token's own.
         for end in (0..=key.len()).filter(|end| key.is_char_boundary(*end)) {
-            match block_on(self.find_removed_record(&key[..end])) {
+            match block_on(self.find_removed_records(&key[..end])) {
                 Err(Error::PermissionDenied(_)) if end < key.len() => {}
                 result => return result,
             }
         }
-        Ok(None)
+        Ok(Vec::new())
     }
 
-    /// Returns a workload with `key_prefix` that has a key past its last record in this input, and
-    /// the offset of that key's record.
-    async fn find_removed_record(
-        &self,
-        key_prefix: &str,
-    ) -> Result<Option<(String, InputOffset)>, Error> {
+    /// Calls [`Self::find_next_records`] for the workloads with `key_prefix`.
+    async fn find_removed_records(&self, key_prefix: &str) -> Result<Vec<UnrepeatedRecord>, Error> {
         let workloads = self.client.stream_workloads(self.app, key_prefix);
         let mut pages = workloads.map_ok(|info| info.key).chunks(SEARCHED_WORKLOADS_PER_LOOKUP);
-        let mut buffer = Vec::new();
+        let mut records = Vec::new();
         while let Some(page) = pages.next().await {
-            let keys = page.into_iter().collect::<Result<Vec<_>, _>>()?;
-            let mut queries = KeyQueryBatch::default();
-            for key in &keys {
-                let workload =
-                    self.workload_indexes.get(&**key).map(|index| &self.workloads[*index]);
-                let last_number =
-                    workload.map_or(0, |workload| workload.base_number + workload.record_count);
-                let idempotency_key = format_key(&mut buffer, &self.prefix, last_number + 1);
-                queries.push(&KeyQuery { app: self.app, key, idempotency_key, payload_hash: 0 });
-            }
-            for (key, status) in keys.into_iter().zip(self.client.find_keys(&queries).await?) {
-                if let KeyStatus::Used { offset, .. } = status {
-                    return Ok(Some((key, offset)));
-                }
-            }
+            let keys = page.into_iter().collect::<Result<_, _>>()?;
+            records.extend(self.find_next_records(keys).await?);
         }
-        Ok(None)
+        Ok(records)
+    }
+
+    /// Returns the saved record after the input's last one, for each workload of `keys` that has one.
+    async fn find_next_records(&self, keys: Vec<String>) -> Result<Vec<UnrepeatedRecord>, Error> {
+        let (mut queries, mut buffer) = (KeyQueryBatch::default(), Vec::new());
+        for key in &keys {
+            let idempotency_key = format_key(&mut buffer, &self.prefix, self.get_next_number(key));
+            queries.push(&KeyQuery { app: self.app, key, idempotency_key, payload_hash: 0 });
+        }
+        let statuses = self.client.find_keys(&queries).await?;
+        let records = keys.into_iter().zip(statuses).filter_map(|(workload_key, status)| {
+            let KeyStatus::Used { offset, .. } = status else { return None };
+            let number = self.get_next_number(&workload_key);
+            Some(UnrepeatedRecord { workload_key, offset, number })
+        });
+        Ok(records.collect())
     }
 
     /// Starts another pass over the same input. With `is_checked`, that pass queues no lookups.
@@ -417,7 +467,8 @@ fn format_key<'a>(buffer: &'a mut Vec<u8>, prefix: &str, number: u64) -> &'a [u8
     buffer
 }
 
-fn describe_removed_record(workload_key: &str, offset: InputOffset) -> String {
+fn describe_removed_record(record: &UnrepeatedRecord) -> String {
+    let UnrepeatedRecord { workload_key, offset, .. } = record;
     format!(
         "the input lacks the record that an earlier run with this --idempotency-prefix saved in workload \
          {workload_key:?} at offset {offset}: another file used the same prefix, or the record's line was removed, \

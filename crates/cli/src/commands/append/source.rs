@@ -20,7 +20,8 @@ use crate::{
 };
 
 const FULL_BATCH_BYTES: usize = 1 << 20;
-/// Far above what an interrupted run has in flight, which is all that separates its saved records.
+/// A pipe that exceeds this is sent, and fails at its end if it has not repeated a saved record.
+/// Concatenated files can have any distance between their saved records.
 const MAX_HELD_BYTES: usize = 128 << 20;
 
 pub(super) struct Batch<Records = RecordBatch> {
@@ -112,6 +113,7 @@ impl RecordSource {
         let is_waiting = self.parser.arguments.wait.is_some();
         let mut needs_permission_check = is_waiting;
         let (mut held_batches, mut held_bytes, mut first_unsent_line) = (Vec::new(), 0, None);
+        let (mut unrepeated_message, mut is_past_hold_limit) = (None, false);
         loop {
             let (mut records, mut line_numbers) = (client.create_batch(), Vec::new());
             let mut keys = Vec::new();
@@ -137,11 +139,19 @@ impl RecordSource {
             };
             first_unsent_line = first_unsent_line.or(line_numbers.first().copied());
             held_bytes += records.get_size_bytes();
+            is_past_hold_limit |= held_bytes >= MAX_HELD_BYTES;
             let mut is_held = false;
             if let Some(line) = first_unsent_line {
-                let can_hold = matches!(result, Ok(true)) && held_bytes < MAX_HELD_BYTES;
-                is_held = (self.check_prefix_keys(can_hold, result.as_ref().err()))
-                    .with_context(|| format!("nothing from line {line} on is saved"))?;
+                let describe_outcome = || format!("nothing from line {line} on is saved");
+                unrepeated_message =
+                    self.check_prefix_keys(is_past_hold_limit).with_context(describe_outcome)?;
+                if let Some(message) = unrepeated_message.as_ref().filter(|_| !is_past_hold_limit) {
+                    match result {
+                        Ok(true) => is_held = true,
+                        Ok(false) => return Err(anyhow!("{message}").context(describe_outcome())),
+                        Err(error) => return Err(error.context(describe_outcome())),
+                    }
+                }
                 if is_held && held_batches.is_empty() {
                     print_note(&format!(
                         "The records from line {line} on wait until the input has repeated all that earlier runs \
@@ -168,35 +178,33 @@ impl RecordSource {
                 continue;
             }
             (held_bytes, first_unsent_line) = (0, None);
-            if held_batches.drain(..).any(|batch| sender.blocking_send(batch).is_err()) || !result?
-            {
+            if held_batches.drain(..).any(|batch| sender.blocking_send(batch).is_err()) {
                 return Ok(());
+            }
+            if !result? {
+                let Some(message) = unrepeated_message else { return Ok(()) };
+                bail!("all lines are saved, but {message}");
             }
         }
     }
 
-    /// Checks the records that were read since the last call. Returns whether they must wait for later
-    /// ones, which is an error without `can_hold`.
-    fn check_prefix_keys(
-        &mut self,
-        can_hold: bool,
-        read_error: Option<&anyhow::Error>,
-    ) -> anyhow::Result<bool> {
+    /// Checks the records that were read since the last call. Returns an error message while a pipe
+    /// has yet to repeat a saved record. They are then sent only if `is_past_hold_limit`.
+    fn check_prefix_keys(&mut self, is_past_hold_limit: bool) -> anyhow::Result<Option<String>> {
         let is_pipe = self.get_size_bytes().is_none();
-        let Some(keys) = &mut self.parser.prefix_keys else { return Ok(false) };
+        let Some(keys) = &mut self.parser.prefix_keys else { return Ok(None) };
         keys.check_numbering(false)?;
         if !is_pipe {
-            return Ok(false);
+            return Ok(None);
         }
-        if self.parser.arguments.key.is_none()
-            && let Some(message) = keys.find_unrepeated_record()?
-        {
-            if can_hold {
-                return Ok(true);
-            }
-            bail!(read_error.map_or(message, |error| format!("{error:#}")));
+        let message = match self.parser.arguments.key {
+            Some(_) => None,
+            None => keys.find_unrepeated_record()?,
+        };
+        if message.is_none() || is_past_hold_limit {
+            keys.begin_pipe()?;
         }
-        keys.begin_pipe().map(|()| false)
+        Ok(message)
     }
 
     /// Passes the next record to `consume`. Returns `false` at the end of the input.

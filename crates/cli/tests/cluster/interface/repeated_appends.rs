@@ -1,6 +1,9 @@
 //! Second runs of `append --idempotency-prefix`. A record `xa` is the payload `a` for workload `x`.
 
+use std::process::Stdio;
+
 use serde_json::json;
+use tokio::{io::AsyncWriteExt, net::unix::pipe};
 
 use super::fixture::{Fixture, Reply};
 use crate::support::wait_until;
@@ -246,14 +249,12 @@ async fn a_request_without_a_length_leaves_its_idempotency_key_unused() {
     assert_eq!(Reply::fetch(build_request().body("a")).await.parse_json()["offset"], 0);
 }
 
-#[tokio::test]
-async fn saves_nothing_after_all_keys_have_expired() {
-    let fixture = Fixture::start().await;
+/// Returns when the idempotency keys of the workload `key` have expired. It gets the inputs `pp`.
+async fn expire_keys(fixture: &Fixture, key: &str) {
     let retention = r#"{"idempotency_key_lifetime":"1s","confirm_deletion":true}"#;
     fixture.send("PUT /v1/retention", retention).await.get_text();
-    append_file(&fixture, "xa").await.get_text();
-    let request = || fixture.build_request("POST /v1/apps/echo/workloads/x/inputs");
-    // The key of this record expires no earlier than that of the file's record.
+    let request = || fixture.build_request(&format!("POST /v1/apps/echo/workloads/{key}/inputs"));
+    // The key of this record expires no earlier than those of the earlier records.
     let append_probe = async || {
         Reply::fetch(request().header("Idempotency-Key", "probe").body("p")).await.parse_json()
     };
@@ -261,8 +262,57 @@ async fn saves_nothing_after_all_keys_have_expired() {
     wait_until("the keys have expired", async || append_probe().await != first_receipt)
         .await
         .unwrap();
+}
+
+#[tokio::test]
+async fn saves_nothing_after_all_keys_have_expired() {
+    let fixture = Fixture::start().await;
+    append_file(&fixture, "xa").await.get_text();
+    expire_keys(&fixture, "x").await;
     append_file(&fixture, "xa xb").await.assert_command_failure("its keys have expired");
     let reply = fixture.run_command(COMMAND, &format_lines("xa")).await;
     reply.assert_command_failure("its keys have expired");
     assert!(read_inputs(&fixture).await[0] == "app", "the second run saved the file again");
+}
+
+#[tokio::test]
+async fn saves_nothing_after_the_keys_expire_during_a_pipe() {
+    let fixture = Fixture::start().await;
+    append_file(&fixture, "xa yb").await.get_text();
+    let (mut writer, reader) = pipe::pipe().unwrap();
+    let stdin = Stdio::from(reader.into_blocking_fd().unwrap());
+    let output_path = fixture.write_file("outputs.jsonl", "");
+    let stdout = std::fs::File::create(&output_path).unwrap();
+    let write_records = async {
+        writer.write_all(format_lines("xa").as_bytes()).await.unwrap();
+        wait_until("the first record is repeated", async || {
+            std::fs::metadata(&output_path).unwrap().len() > 0
+        })
+        .await
+        .unwrap();
+        expire_keys(&fixture, "y").await;
+        writer.write_all(format_lines("yb").as_bytes()).await.unwrap();
+        drop(writer);
+    };
+    let arguments = format!("{COMMAND} --wait");
+    let run = fixture
+        .run_configured_command(&arguments, "", |command| command.stdin(stdin).stdout(stdout));
+    let (reply, ()) = tokio::join!(run, write_records);
+    assert_eq!(read_inputs(&fixture).await, ["a", "bpp", ""]);
+    assert_eq!(reply.status, 1);
+    assert!(reply.stderr.contains("its keys have expired"), "{}", reply.stderr);
+}
+
+#[tokio::test]
+async fn continues_a_pipe_whose_saved_records_are_further_apart_than_it_can_hold() {
+    let fixture = Fixture::start().await;
+    append_file(&fixture, "xa yb").await.get_text();
+    let large_lines = format_lines(&format!("z{}", "c".repeat(1_000_000))).repeat(140);
+    let content = format_lines("xa") + &large_lines + &format_lines("yb");
+    assert_eq!(fixture.run_command(COMMAND, &content).await.parse_json()["duplicate_count"], 2);
+    assert_eq!(fixture.get("/v1/apps/echo/workloads/z").await.parse_json()["input_tail"], 140);
+    let content = format_lines("xa xd") + &large_lines;
+    let reply = fixture.run_command(COMMAND, &content).await;
+    assert_eq!(reply.status, 1);
+    assert!(reply.stderr.contains("all lines are saved, but the input lacks"), "{}", reply.stderr);
 }

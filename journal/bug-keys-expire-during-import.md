@@ -1,0 +1,18 @@
+# A repeated import saved lines twice if its keys expired while it ran
+
+**Found by** a model's independent test of the fix in bug-prefix-after-key-expiry.md.
+
+**Symptom.** The second run of a pipe began 3 s before the keys expired and ended 3 s after. It saved five records again, and exited 0.
+
+**Cause.** The check for expiry ran once, and trusted the run's earlier lookup of its first key. Besides, an idle shard's time lags by up to
+10 minutes, so a lookup found keys in use that the next append's entry expired.
+
+**Fix.** A run looks up the first key that it found in use again, after a commit that advances the time of that key's shard, and stops if it
+has expired. A pipe does so for each batch until it has passed the earlier run's records. Then it stops checking, so a live pipe may
+outlast the key lifetime.
+
+**Cost.** Up to three commits and lookups for each such batch.
+
+**What remains.** Keys can expire between that lookup and the append. Before format version 4 there is no such commit.
+
+**Test.** `saves_nothing_after_the_keys_expire_during_a_pipe`.
