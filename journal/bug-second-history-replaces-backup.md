@@ -19,7 +19,7 @@ the refusal, because it can continue from a replica without entries. The metadat
 selects a time that every shard covers, and nothing expires while the groups' latest periods are disjoint.
 
 **Cost.** A first start makes one request to the archive, and a few for each group if the marker exists. The check misses a second history whose clocks
-are behind the last batch, or that outlasts both 64 elections and the audit horizon.
+are behind the last batch, or that outlasts both 64 elections and the audit horizon. [The other jobs](bug-empty-cluster-damages-index.md) have a check of their own.
 
 **Tests.** `dev_refuses_a_directory_whose_cluster_has_run_elsewhere`, and in the simulator
 `reinstalled_nodes_start_no_second_history_over_the_backup` and `nodes_that_are_reinstalled_during_an_outage_do_not_replace_the_backup`.

@@ -136,6 +136,15 @@ impl Chain<'_> {
 
     /// Advances each copy to `index`, and returns the index as written.
     pub(crate) fn write_index(&self, index: &Index) -> Result<Index, StorageError> {
+        self.write_index_if(index, || Ok(()))
+    }
+
+    /// Like [`Self::write_index`], unless `check` fails between the read and the write of a copy.
+    pub(crate) fn write_index_if(
+        &self,
+        index: &Index,
+        check: impl Fn() -> Result<(), StorageError>,
+    ) -> Result<Index, StorageError> {
         let mut index = *index;
         for name in self.list_index_names() {
             self.archive.update_value(&name, |stored| {
@@ -144,7 +153,7 @@ impl Chain<'_> {
                     intact => intact,
                 };
                 index.merge_progress(stored.unwrap_or_default());
-                Ok(index)
+                check().map(|()| index)
             })?;
         }
         Ok(index)
@@ -216,6 +225,22 @@ impl Chain<'_> {
         }
         let index = Index { recent_batch: known_count - 1, ..index.unwrap_or_default() };
         self.find_end(Some(self.write_index(&index)?))
+    }
+
+    /// Deletes this leader's batch `number` if it follows the backup of another history than the one from
+    /// `start`, as after a mount during its upload. Returns whether it has.
+    pub(crate) fn delete_misplaced_batch(
+        &self,
+        number: u64,
+        start: HistoryStart,
+    ) -> Result<bool, StorageError> {
+        let first_batch = self.read_index()?.unwrap_or_default().get_first_batch();
+        let previous = self.find_header((first_batch..number).rev())?;
+        let is_misplaced = previous.is_some_and(|batch| start.excludes_batch(&batch));
+        if is_misplaced {
+            self.archive.remove_object(&self.get_batch_name(number))?;
+        }
+        Ok(is_misplaced)
     }
 
     /// Returns the latest periods that are restorable up to the batch `last`, oldest first.

@@ -468,7 +468,14 @@ impl Uploader {
                 Some(batch) => chain.archive.has_object(&chain.get_batch_name(batch.number)),
                 None => Ok(true),
             };
+            // A volume with the backup of another history can have a batch of the same number.
+            let is_replaced = || match previous.filter(|_| storage.has_mounted_archive()) {
+                Some(batch) => (chain.read_header(batch.number))
+                    .map(|stored| stored.is_some_and(|stored| stored != batch)),
+                None => Ok(false),
+            };
             if (storage.has_mounted_archive() && !has_previous()?)
+                || is_replaced()?
                 || !chain.archive.insert_object(&chain.get_batch_name(number), object)?
             {
                 storage.verify_archive()?;
@@ -476,10 +483,14 @@ impl Uploader {
             }
             // After refused reads, a new run can have taken a number that has expired.
             let has_lost_objects = match continues_run {
-                true => !has_previous()?,
+                true => !has_previous()? || is_replaced()?,
                 false => chain.read_index()?.is_some_and(|index| index.recent_batch > number),
             };
-            if has_lost_objects && chain.delete_late_batch(number)? {
+            if has_lost_objects
+                && (chain.delete_late_batch(number)?
+                    || (storage.has_mounted_archive()
+                        && chain.delete_misplaced_batch(number, start)?))
+            {
                 return read_end(context, previous, start);
             }
             let end = match has_lost_objects {

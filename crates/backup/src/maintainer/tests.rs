@@ -1,12 +1,48 @@
 //! The updates of the index for which `backup wait` waits.
 
 use tailfold_protocol::{
-    backup::Period, machine::Job, memory::MemoryBudget, version::FormatVersion,
+    archive::ArchiveConfig, backup::Period, machine::Job, memory::MemoryBudget,
+    version::FormatVersion,
 };
-use tailfold_storage::{ManualExecutor, MemoryArchive, Storage, StoreConfig, fs::MemoryFileSystem};
+use tailfold_storage::{
+    Archive, ArchiveOpener, ManualExecutor, MemoryArchive, Storage, StoreConfig,
+    fs::{FileSystem, MemoryFileSystem},
+};
 
 use super::*;
-use crate::NodeBackup;
+use crate::{
+    NodeBackup,
+    batch::encode_batch,
+    chain::{Chain, HistoryStart, Index},
+    object::ObjectRequests,
+};
+
+struct MemoryOpener(Arc<MemoryArchive>);
+
+impl ArchiveOpener for MemoryOpener {
+    fn open_archive(&self, _: &ArchiveConfig, _: &str) -> Result<Arc<dyn Archive>, StorageError> {
+        Ok(self.0.clone())
+    }
+}
+
+/// Returns the header of the batch `number`, whose time equals its number.
+fn build_header(number: u64) -> BatchHeader {
+    let time = Timestamp(number.cast_signed());
+    BatchHeader {
+        number,
+        run_start: 0,
+        position: Default::default(),
+        time,
+        checkpoint: Some(CheckpointRef { number: 0, time: Timestamp(0), first_batch: 0 }),
+        restorable_period: Some(Period { start: Timestamp(0), end: time }),
+        override_count: 0,
+    }
+}
+
+fn write_batch(chain: Chain<'_>, header: BatchHeader) {
+    let name = chain.get_batch_name(header.number);
+    chain.archive.upload_object(&name, [Ok(encode_batch(&header, &[]))]).unwrap();
+}
 
 struct Leader {
     maintenance: Maintenance,
@@ -19,10 +55,14 @@ impl Leader {
     fn start() -> Self {
         let storage = Storage::new(StoreConfig::default(), Arc::new(MemoryFileSystem::new()))
             .with_archive(Arc::new(MemoryArchive::default()));
+        Self::start_with(&storage)
+    }
+
+    fn start_with(storage: &Storage) -> Self {
         storage.initialize_archive().unwrap();
         let (path, executor) = ("/shard".as_ref(), ManualExecutor::new());
         let (store, _) =
-            GroupStore::open(&storage, path, GroupId(0), executor.clone(), 0, &mut |_, _| Ok(()))
+            GroupStore::open(storage, path, GroupId(0), executor.clone(), 0, &mut |_, _| Ok(()))
                 .unwrap();
         let maintenance = Maintenance::new(MonotonicTime::default());
         let mut leader = Self { maintenance, store, executor };
@@ -32,16 +72,7 @@ impl Leader {
 
     /// Ticks with the batch `number`, whose time equals its number. Returns the job that this starts.
     fn tick(&mut self, number: u64) -> Option<Job> {
-        let time = Timestamp(number.cast_signed());
-        let batch = BatchHeader {
-            number,
-            run_start: 0,
-            position: Default::default(),
-            time,
-            checkpoint: Some(CheckpointRef { number: 0, time: Timestamp(0), first_batch: 0 }),
-            restorable_period: Some(Period { start: Timestamp(0), end: time }),
-            override_count: 0,
-        };
+        let batch @ BatchHeader { time, .. } = build_header(number);
         let tick = BackupTick {
             now: Default::default(),
             leading_term: None,
@@ -114,5 +145,44 @@ fn a_later_request_does_not_postpone_the_verification_of_an_earlier_one() {
         leader.run_jobs(number);
         let result = leader.maintenance.report.verification.as_ref();
         assert_eq!(result.map(|result| result.started_at), Some(time));
+    }
+}
+
+#[test]
+fn a_leader_leaves_the_index_of_another_history_in_its_directory_unchanged() {
+    let config = ArchiveConfig { url: "file:///archive".into(), ..ArchiveConfig::default() };
+    for has_same_number in [false, true] {
+        let (file_system, path) = (Arc::new(MemoryFileSystem::new()), "/data".as_ref());
+        file_system.create_directory(path).unwrap();
+        let storage = Storage::new(StoreConfig::default(), file_system)
+            .open_archive(&MemoryOpener(Arc::default()), &config, "cluster", path)
+            .unwrap();
+        let chain = Chain { archive: storage.get_archive().unwrap(), group: GroupId(0) };
+        write_batch(chain, build_header(1));
+        let mut leader = Leader::start_with(&storage);
+        leader.maintenance.request_index(Timestamp(9));
+        let update_index = leader.tick(9).unwrap();
+
+        // The volume of an earlier history is mounted.
+        let expected = Index { recent_batch: 2, ..Index::default() };
+        chain.write_index(&expected).unwrap();
+        if has_same_number {
+            write_batch(chain, BatchHeader { time: Timestamp(0), ..build_header(9) });
+        }
+        update_index();
+        assert_eq!(chain.read_index().unwrap(), Some(expected));
+    }
+}
+
+#[test]
+fn only_a_batch_that_follows_an_earlier_history_is_misplaced() {
+    for (start_time, expected) in [(0, false), (3, true)] {
+        let archive = MemoryArchive::default();
+        let chain = Chain { archive: &archive, group: GroupId(0) };
+        [0, 1, 2, 7].into_iter().for_each(|number| write_batch(chain, build_header(number)));
+        let start = HistoryStart { time: Timestamp(start_time), override_count: 0 };
+        assert_eq!(chain.delete_misplaced_batch(7, start).unwrap(), expected);
+        assert_eq!(chain.read_header(7).unwrap().is_none(), expected);
+        assert_eq!(chain.find_end_from(8, start).is_err(), expected);
     }
 }

@@ -56,6 +56,19 @@ impl JobContext {
         let archive = self.get_storage().get_archive().expect("a backup has an archive");
         Chain { archive, group: self.checkpoint.get_group() }
     }
+
+    /// Fails unless a directory still has `batch`. A volume that is mounted over it can hold the
+    /// backup of another history, to which nothing that this leader has read applies. Blocks.
+    fn verify_batch(&self, batch: BatchHeader) -> Result<(), StorageError> {
+        let chain = self.get_chain();
+        if self.get_storage().has_mounted_archive()
+            && chain.read_header(batch.number)? != Some(batch)
+        {
+            let cause = "the latest batch of this leader is missing, damaged or replaced";
+            return Err(StorageError::new_unavailable(&chain.get_batch_name(batch.number), cause));
+        }
+        Ok(())
+    }
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -152,21 +165,24 @@ impl Worker {
         context: &JobContext,
         arguments: &JobArguments,
     ) -> Result<Duration, StorageError> {
+        if task != Task::Scrub {
+            context.get_storage().verify_archive()?;
+        }
+        context.verify_batch(arguments.batch)?;
         if task == Task::Scrub {
             let read_bytes = self.verify_objects(context, arguments, 1)?;
             let rate = context.get_storage().get_config().scrub_bytes_per_second.max(1);
             return Ok(Duration::from_secs_f64(read_bytes as f64 / rate as f64));
         }
-        context.get_storage().verify_archive()?;
         match task {
-            Task::UpdateIndex => self.update_index(context.get_chain(), arguments)?,
+            Task::UpdateIndex => self.update_index(context, arguments)?,
             Task::UploadCheckpoint => self.upload_checkpoint(context, arguments)?,
             Task::DeleteObjects => {
                 // The progress survives a failed request, or a long backlog could never complete.
                 let index = self.report.index.as_mut().expect("it names the expired objects");
                 context.get_chain().delete_expired_objects(index, &mut self.deleted_names)?;
                 let index = *index;
-                self.write_index(context.get_chain(), index)?;
+                self.write_index(context, arguments.batch, index)?;
             }
             Task::CopyObjects => self.copy_objects(context)?,
             Task::Verify | Task::Scrub => {
@@ -212,9 +228,10 @@ impl Worker {
 
     fn update_index(
         &mut self,
-        chain: Chain<'_>,
+        context: &JobContext,
         &JobArguments { batch, shard_count, restore_window, .. }: &JobArguments,
     ) -> Result<(), StorageError> {
+        let chain = context.get_chain();
         let (stored, restorable_period) = (self.report.index, batch.restorable_period);
         let mut index =
             Index { recent_batch: batch.number, restorable_period, ..stored.unwrap_or_default() };
@@ -227,7 +244,7 @@ impl Worker {
                 chain.select_oldest_checkpoint(&index, batch, shard_count, window_start)?;
             index.oldest_checkpoint = oldest.or(index.oldest_checkpoint);
         }
-        self.write_index(chain, index)?;
+        self.write_index(context, batch, index)?;
         let get_end = |periods: &[Period]| Some(periods.last()?.end);
         if get_end(&self.report.periods) < restorable_period.map(|period| period.start) {
             self.report.periods = chain.list_periods(&self.report.index.unwrap_or(index), batch)?;
@@ -235,8 +252,16 @@ impl Worker {
         Ok(())
     }
 
-    fn write_index(&mut self, chain: Chain<'_>, index: Index) -> Result<(), StorageError> {
-        chain.write_index(&index).map(|index| self.report.index = Some(index))
+    fn write_index(
+        &mut self,
+        context: &JobContext,
+        batch: BatchHeader,
+        index: Index,
+    ) -> Result<(), StorageError> {
+        context
+            .get_chain()
+            .write_index_if(&index, || context.verify_batch(batch))
+            .map(|index| self.report.index = Some(index))
     }
 
     /// Copies inherited objects to this cluster's archive, the newest first.

@@ -472,9 +472,26 @@ fn nodes_that_are_reinstalled_during_an_outage_do_not_replace_the_backup() {
     }
 }
 
+#[test]
+#[should_panic(expected = "the empty history has replaced the backup")]
+fn reinstalled_nodes_whose_clocks_are_behind_do_not_replace_the_backup() {
+    let mut simulation = start_simulation(|_| ());
+    let bucket = Bucket::new(simulation.reinstall_log_nodes_with(true, 2 * MAX_STALL), 0);
+    let expected_time = prepare_restore(&bucket, None).unwrap().config.time;
+    simulation.run_for(2 * MAX_STALL).unwrap();
+    let bucket = Bucket::new(simulation.get_bucket().copy_objects(), 0);
+    let time = prepare_restore(&bucket, None).unwrap().config.time;
+    assert_eq!(time, expected_time, "the empty history has replaced the backup");
+}
+
 impl Simulation {
     /// Starts every log node from the directory of `init`, and returns the earlier objects.
     fn reinstall_log_nodes(&mut self, has_outage: bool) -> Objects {
+        self.reinstall_log_nodes_with(has_outage, Duration::ZERO)
+    }
+
+    /// Like [`Self::reinstall_log_nodes`], after all clocks are set back by `clock_step`.
+    fn reinstall_log_nodes_with(&mut self, has_outage: bool, clock_step: Duration) -> Objects {
         self.traffic.next_operation_at = None;
         self.wait_for_backup();
         let nodes = self.world.list_nodes(Role::Log);
@@ -485,6 +502,7 @@ impl Simulation {
             self.run_for(MAX_STALL).unwrap();
             self.world.monitor = Default::default();
         }
+        self.world.set_clocks_back(clock_step);
         self.set_archive_outage(has_outage);
         for node in nodes {
             let disk = &mut self.world.get_host(node).disk;
