@@ -45,17 +45,18 @@ impl Arguments {
                 "closed {expired_count} faults whose inputs are past the audit horizon"
             ));
         }
-        if waiting_count > 0 {
+        if waiting_count > 0 && self.all {
+            print_note(&format!(
+                "{waiting_count} faults stay open. Those from a timer or a message that failed under \
+                 release 0.2 wait until the upgrade is finished and the application has a new \
+                 deployment. Those of later timers wait until the inputs that they precede are \
+                 processed, which a pause prevents. Repeat this command afterward"
+            ));
+        } else if waiting_count > 0 {
             print_note(&format!(
                 "{waiting_count} faults of timers stay open, because the inputs that they precede \
                  are not processed; end the workloads' pauses, and repeat this command"
             ));
-        }
-        if waiting_count > 0 && self.all {
-            print_note(
-                "faults also stay open behind a timer or a message that failed under release 0.2, \
-                 until the upgrade is finished and the application has a new deployment",
-            );
         }
         self.output.print_result(&summary, |_| {
             format!("{verb} {input_count} inputs of {workload_count} workloads.")

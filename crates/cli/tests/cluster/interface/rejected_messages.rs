@@ -290,6 +290,11 @@ async fn redrives_the_error_of_a_timer_of_format_version_2() -> anyhow::Result<(
     cluster.activate_latest_version().await?;
     // Another error under the old deployment would be no fault.
     assert_eq!(cluster.redrive_history("clock").await?, json!([0, 1]));
+    let mut command = tokio::process::Command::new(BINARY);
+    command.args(["redrive", "clock", "--all", "--cluster"]);
+    let output = command.arg(cluster.directory.path().join("cluster")).output().await?;
+    let note = String::from_utf8(output.stderr)?;
+    assert!(note.contains("a new deployment") && !note.contains("end the workloads'"), "{note}");
     cluster.deploy_module("clock", &build_timer_module(FIXED_HANDLER), "").await?;
     assert_eq!(cluster.client.redrive_faults("clock", &HISTORY, None).await?.waiting_count, 1);
     for (is_open, expected_count) in [(true, 1), (false, 0)] {
