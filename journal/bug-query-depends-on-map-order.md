@@ -15,9 +15,9 @@ every changed field has varied. Two imports, as considered earlier, are too few,
 guests now pause 60, 0 and 0 workloads, and the dry run agrees.
 
 A model's independent test also found a trial balance whose `f64` sum was -8.7e-11 before the import and 0.0 after it, which counted as a
-reset. The reset of a float is now subject to the same imports.
+reset. Every reset is now subject to the same imports; see bug-tie-with-zero-pauses.md.
 
-**Cost.** None while the answer is unchanged, or a value other than a float is reset. Otherwise a few imports for a tie, and 32 before a workload pauses. A dry run
+**Cost.** None while the answer is unchanged. Otherwise a few imports for a tie, and 32 before a workload pauses. A dry run
 stops repeating imports after its first changed answer.
 
 **What remains.** Each has an expected failure.

@@ -7,15 +7,20 @@
 **Cause.** A change was excused if the old module had the value again after importing the new export. That shows that the information
 survives, but not that the new module has it right: module 2 never read the field.
 
-**Fix.** From sandbox version 4, that import no longer excuses a field that the new export still has, if it is reset or is another number.
-A number that had its initial value may become another one than zero, as the version of a layout does in a rollback. Fields inside arrays
-are left out, because the elements of a set that have lost a field cannot be paired.
+**First fix.** From sandbox version 4, that import no longer excused a field outside arrays that was reset or was another number, unless
+the number had its initial value. A second independent test passed a dropped entry of a map, a total of 0 that became 200, and a flag that
+became true. The list of changes also refused a rollback that sets the version of a layout to 0.
 
-**Cost.** A migration that converts a number's unit needs `--allow-state-change`, even if the old module can convert it back.
+**Fix.** The rule is inverted, and lists what the old module's import may excuse: a removed field, a value of another type, and a constant,
+which has each module's own initial value. Every other change is a loss, also in a text or an array. Elements of arrays are paired by the
+fields that both sides have, so a set of structs can lose a field.
 
-**What remains.** Such a field inside an array, or one that becomes another nonempty text, still passes. So does a second case of that
-test: `[[1,2],[2,1]]` becomes `[[2,1],[1,2]]` by swapped tuple fields, by a reordered set of tuples, or by two reordered sets. It is a loss
-only if neither level is a set, and the check decides about each level alone; either choice alone would refuse an unchanged state.
-`swapped_fields_of_mirrored_tuples_are_a_loss` is the expected failure.
+**Cost.** A migration that converts a number's unit or a text's format needs `--allow-state-change`, even if the old module can convert it
+back. So does a version of a layout that only `import_state` sets, and `Default` does not: it looks like a limit that a new module forgets.
+
+**What remains.** The exceptions still trust the old module's import. A dropped entry of a map that the initial state lacks, such as one in
+an entry of another map, has the same exports as a removed field with a default. Looking for the name in the module's bytes would not tell them
+apart, because short keys occur there by chance. Taking every name that the initial object lacks for a key was tried, and refuses the removed field
+of an internally tagged enum. `a_dropped_entry_of_a_nested_map_that_the_source_computes_again_is_a_loss` is the expected failure.
 
 **Test.** `an_overwritten_field_is_a_loss_although_the_source_computes_it_again`.

@@ -3,13 +3,13 @@
 //! Each new hash map has another seed, so repeated imports into one instance show which fields of the
 //! answer depend on an order. See journal/bug-query-depends-on-map-order.md.
 
-use std::collections::BTreeSet;
+use std::{cell::RefCell, collections::BTreeSet};
 
 use tailfold_module::format::Entry;
 
 use super::{
     LostValue, Migration,
-    comparison::{MAX_F64_ERROR, list_losses_except, list_resets},
+    comparison::{MAX_F64_ERROR, list_losses_except, list_resets_except},
     list_losses,
 };
 use crate::{RuntimeError, instance::Instance};
@@ -29,30 +29,55 @@ pub struct Answers<'a> {
 }
 
 impl Answers<'_> {
-    pub(super) fn list_resets(self) -> Vec<LostValue> {
-        list_resets(self.before, self.after, self.initial)
-    }
-
-    /// Returns whether no order of a hash map explains the changes. A sum of floats that cancel each
-    /// other can be zero in one order only.
-    fn has_certain_reset(self) -> bool {
-        self.list_resets().iter().any(|reset| !reset.is_rounding_error(f64::INFINITY))
-    }
-
-    fn list_changes(self, varying_fields: &BTreeSet<String>, max_error: f64) -> Vec<LostValue> {
-        list_losses_except(self.before, self.after, self.initial, &|change| {
-            change.is_rounding_error(max_error) || varying_fields.contains(&change.field_path)
+    /// Returns the resets of the values that have not varied. The order of a hash map can select zero
+    /// too, but a varying value excuses no other reset in its field.
+    pub(super) fn list_resets(self, variation: &Variation, max_error: f64) -> Vec<LostValue> {
+        list_resets_except(self.before, self.after, self.initial, &|reset| {
+            reset.is_rounding_error(max_error) || variation.contains_path(&reset.path)
         })
+    }
+
+    /// Returns the changes in the fields that have not varied, or if there is none, those resets.
+    fn list_changes(self, variation: &Variation, max_error: f64) -> Vec<LostValue> {
+        let changes = list_losses_except(self.before, self.after, self.initial, &|change| {
+            change.is_rounding_error(max_error) || variation.fields.contains(&change.field_path)
+        });
+        if changes.is_empty() { self.list_resets(variation, max_error) } else { changes }
     }
 }
 
 /// What repeated imports of one state have shown.
 #[derive(Default)]
-struct Variation {
-    /// The `field_path` of each value of the answer that has varied.
+pub(super) struct Variation {
+    /// The `path` of each value of the answer that has varied.
+    paths: BTreeSet<String>,
+    /// The `field_path` of each of them.
     fields: BTreeSet<String>,
     /// Whether all imports ran, and the order of their exports varied.
     covers_orders: bool,
+}
+
+impl Variation {
+    /// Adds every value that differs between two answers of the same state.
+    fn add_differences(&mut self, [first, second]: [&[u8]; 2], initial: Option<&[u8]>) {
+        let variation = RefCell::new(self);
+        for [before, after] in [[first, second], [second, first]] {
+            list_losses_except(before, after, initial, &|change| {
+                if !change.is_rounding_error(MAX_F64_ERROR) {
+                    let mut variation = variation.borrow_mut();
+                    variation.paths.insert(change.path.clone());
+                    variation.fields.insert(change.field_path.clone());
+                }
+                true
+            });
+        }
+    }
+
+    /// Returns whether the value at `path`, or one that encloses it, has varied as a whole.
+    fn contains_path(&self, path: &str) -> bool {
+        let mut ends = path.match_indices('/').map(|(index, _)| index).chain([path.len()]);
+        ends.any(|end| self.paths.contains(&path[..end]))
+    }
 }
 
 impl Migration<'_> {
@@ -65,19 +90,13 @@ impl Migration<'_> {
         has_same_order: bool,
         answers: Answers<'_>,
     ) -> Result<Vec<LostValue>, RuntimeError> {
-        let mut resets = answers.list_resets();
-        if answers.has_certain_reset() {
-            return Ok(resets);
-        }
         // Few orders of a sum may round differently, so that no import shows one.
         let max_error = if has_same_order { MAX_F64_ERROR } else { MAX_F32_ERROR };
         let variation = self.repeat_import(copy, state, answers, max_error)?;
-        resets.retain(|reset| {
-            !reset.is_rounding_error(max_error) && !variation.fields.contains(&reset.path)
-        });
+        let resets = answers.list_resets(&variation, max_error);
         // A map without a seed has one order after every import, which can explain any other change.
         if resets.is_empty() && (has_same_order || variation.covers_orders) {
-            return Ok(answers.list_changes(&variation.fields, max_error));
+            return Ok(answers.list_changes(&variation, max_error));
         }
         Ok(resets)
     }
@@ -90,9 +109,8 @@ impl Migration<'_> {
         answers: Answers<'_>,
     ) -> Result<Vec<LostValue>, RuntimeError> {
         let mut variation = Variation::default();
-        let changes = answers.list_changes(&variation.fields, MAX_F64_ERROR);
-        if changes.is_empty() || answers.has_certain_reset() {
-            return Ok(changes);
+        if answers.list_changes(&variation, MAX_F64_ERROR).is_empty() {
+            return Ok(Vec::new());
         }
         if self.source.get_module().has_entry(Entry::ExportState)
             && let Ok(state) = self.export_state(instance)?
@@ -100,10 +118,10 @@ impl Migration<'_> {
         {
             variation = self.repeat_import(copy, &state, answers, MAX_F64_ERROR)?;
         }
-        Ok(answers.list_changes(&variation.fields, MAX_F64_ERROR))
+        Ok(answers.list_changes(&variation, MAX_F64_ERROR))
     }
 
-    /// Imports `state` into `copy` again until every changed field of `answers` has varied. Stops at an
+    /// Imports `state` into `copy` again until that explains every change in `answers`. Stops at an
     /// import that does not restore `state`.
     fn repeat_import(
         &mut self,
@@ -114,9 +132,11 @@ impl Migration<'_> {
     ) -> Result<Variation, RuntimeError> {
         let mut variation = Variation::default();
         let (mut first_sample, mut has_other_order) = (None, false);
+        let retained_bytes = copy.get_memory_bytes();
         for _ in 0..MAX_IMPORT_COUNT {
-            if answers.list_changes(&variation.fields, max_error).is_empty()
-                || (first_sample.is_some() && !self.import_again(&mut copy, state)?)
+            if answers.list_changes(&variation, max_error).is_empty()
+                || (first_sample.is_some()
+                    && !self.import_again(&mut copy, state, retained_bytes)?)
             {
                 return Ok(variation);
             }
@@ -129,15 +149,18 @@ impl Migration<'_> {
             let (first_export, first_answer) =
                 &*first_sample.get_or_insert_with(|| (exported.clone(), answer.clone()));
             has_other_order |= exported != *first_export;
-            let sample = Answers { before: first_answer, after: &answer, ..answers };
-            let changes = sample.list_changes(&variation.fields, MAX_F64_ERROR);
-            variation.fields.extend(changes.into_iter().map(|change| change.field_path));
+            variation.add_differences([first_answer, &answer], answers.initial);
         }
         Ok(Variation { covers_orders: has_other_order, ..variation })
     }
 
     /// Returns whether the import has succeeded.
-    fn import_again(&mut self, copy: &mut Instance, state: &[u8]) -> Result<bool, RuntimeError> {
-        Ok(self.call_import(copy, Entry::ImportState, state, 0)?.is_ok())
+    fn import_again(
+        &mut self,
+        copy: &mut Instance,
+        state: &[u8],
+        retained_bytes: usize,
+    ) -> Result<bool, RuntimeError> {
+        Ok(self.call_import(copy, Entry::ImportState, state, 0, retained_bytes)?.is_ok())
     }
 }

@@ -10,7 +10,7 @@ use std::{
 };
 
 use serde::Deserialize;
-use serde_json::value::{RawValue, to_raw_value};
+use serde_json::value::{RawValue, Value, to_raw_value};
 
 const MAX_LOSS_COUNT: usize = 5;
 /// Deeper values are compared by their text, which bounds how often each byte is parsed.
@@ -130,30 +130,45 @@ pub(super) fn list_losses_except(
 
 /// Returns the first few values of `before` that `after` has reset: to their value in `initial`, or in
 /// an entry of a map to zero or an empty value. That is how an import fills a field that it did not read.
-pub(super) fn list_resets(before: &[u8], after: &[u8], initial: Option<&[u8]>) -> Vec<LostValue> {
-    list_selected_changes([before, after], initial, is_reset)
+pub(super) fn list_resets_except(
+    before: &[u8],
+    after: &[u8],
+    initial: Option<&[u8]>,
+    is_ignored: &dyn Fn(&LostValue) -> bool,
+) -> Vec<LostValue> {
+    let mut comparison = Comparison { is_ignored: Some(is_ignored), ..Default::default() };
+    if let (Ok(before), Ok(after)) = (serde_json::from_slice(before), serde_json::from_slice(after))
+    {
+        let initial = initial.and_then(|initial| serde_json::from_slice(initial).ok());
+        comparison.find_resets(before, after, initial);
+    }
+    comparison.losses
 }
 
-/// Returns the first few fields that `after` still has, but has reset or set to another number. A
-/// constant, such as the version of a layout, may get another number than zero.
+/// Like [`list_losses`] for JSON, without the changes of the layout: a removed field, a value of another
+/// type, and a constant, which has its value in `initial` before and that in `target_initial` after.
 pub(super) fn list_overwrites(
     before: &[u8],
     after: &[u8],
     initial: Option<&[u8]>,
+    target_initial: Option<&[u8]>,
 ) -> Vec<LostValue> {
-    list_selected_changes([before, after], initial, |[before, after], initial| {
-        match [before, after].map(str::parse::<f64>) {
-            [Ok(_), Ok(number)] => number == 0.0 || initial != Some(before),
-            // An entry of a map is empty once its only field is removed.
-            _ => is_reset([before, after], initial) && (initial, after) != (None, "{}"),
-        }
-    })
+    let target_initial = target_initial.and_then(|text| serde_json::from_slice(text).ok());
+    let mut comparison = Comparison {
+        is_ignored: Some(&|loss| loss.is_rounding_error(MAX_F64_ERROR)),
+        ignores_layout: true,
+        target_initial: target_initial.unwrap_or_default(),
+        ..Default::default()
+    };
+    if let (Ok(before), Ok(after)) = (serde_json::from_slice(before), serde_json::from_slice(after))
+    {
+        let initial = initial.and_then(|initial| serde_json::from_slice(initial).ok());
+        comparison.compare_values(before, Some(after), initial);
+    }
+    comparison.losses
 }
 
-/// Decides about a value's text before and after a change, and its text in the initial state.
-type ChangeFilter = fn([&str; 2], Option<&str>) -> bool;
-
-fn is_reset([_, after]: [&str; 2], initial: Option<&str>) -> bool {
+fn is_reset(after: &str, initial: Option<&str>) -> bool {
     match (initial, after) {
         (Some(initial), text) => initial == text,
         (None, "0" | "0.0" | "false" | "\"\"") => true,
@@ -161,41 +176,34 @@ fn is_reset([_, after]: [&str; 2], initial: Option<&str>) -> bool {
     }
 }
 
-/// Returns the losses in the values outside arrays for which `is_selected` holds.
-fn list_selected_changes(
-    [before, after]: [&[u8]; 2],
-    initial: Option<&[u8]>,
-    is_selected: ChangeFilter,
-) -> Vec<LostValue> {
-    let is_rounding_error = |loss: &LostValue| loss.is_rounding_error(MAX_F64_ERROR);
-    let mut comparison = Comparison { is_ignored: Some(&is_rounding_error), ..Default::default() };
-    if let (Ok(before), Ok(after)) = (serde_json::from_slice(before), serde_json::from_slice(after))
-    {
-        let initial = initial.and_then(|initial| serde_json::from_slice(initial).ok());
-        comparison.find_changes([before, after], initial, is_selected);
-    }
-    comparison.losses
+/// Returns whether both values have a JSON type, and not the same one. `null` belongs to every type.
+fn have_different_types(values: [&RawValue; 2]) -> bool {
+    let [before, after] = values.map(|value| match value.get().as_bytes()[0] {
+        b'n' => None,
+        b't' | b'f' => Some(b't'),
+        first @ (b'"' | b'[' | b'{') => Some(first),
+        _ => Some(b'0'),
+    });
+    before.zip(after).is_some_and(|(before, after)| before != after)
 }
 
 #[derive(Default)]
 struct Comparison<'a> {
     is_ignored: Option<&'a dyn Fn(&LostValue) -> bool>,
+    ignores_layout: bool,
+    /// The state of the new module without any input. Only `ignores_layout` needs it.
+    target_initial: Value,
     losses: Vec<LostValue>,
     /// The path of the current value, and whether the initial state has each segment.
     segments: Vec<(String, bool)>,
 }
 
 impl Comparison<'_> {
-    fn find_changes(
-        &mut self,
-        [before, after]: [&RawValue; 2],
-        initial: Option<&RawValue>,
-        is_selected: ChangeFilter,
-    ) {
+    fn find_resets(&mut self, before: &RawValue, after: &RawValue, initial: Option<&RawValue>) {
         if self.losses.len() >= MAX_LOSS_COUNT || before.get() == after.get() {
             return;
         }
-        if is_selected([before.get(), after.get()], initial.map(RawValue::get)) {
+        if is_reset(after.get(), initial.map(RawValue::get)) {
             return self.compare_values(before, Some(after), initial);
         }
         let depth = self.segments.len();
@@ -207,10 +215,26 @@ impl Comparison<'_> {
                 let Some(after) = after.get(&name) else { continue };
                 let initial = initial.get(&name).copied();
                 self.segments.push((name.0.into_owned(), initial.is_some()));
-                self.find_changes([before, after], initial, is_selected);
+                self.find_resets(before, after, initial);
                 self.segments.pop();
             }
         }
+    }
+
+    /// Returns whether the current value is a constant of both modules, or has another type and is not
+    /// reset.
+    fn is_layout_change(
+        &self,
+        before: &RawValue,
+        after: &RawValue,
+        initial: Option<&RawValue>,
+    ) -> bool {
+        let initial = initial.map(RawValue::get);
+        let is_constant = initial == Some(before.get())
+            && self.target_initial.pointer(&format_pointer(&self.segments)).is_some_and(|value| {
+                serde_json::from_str::<Value>(after.get()).is_ok_and(|after| after == *value)
+            });
+        is_constant || (have_different_types([before, after]) && !is_reset(after.get(), initial))
     }
 
     fn compare_child(
@@ -235,6 +259,11 @@ impl Comparison<'_> {
         after: Option<&RawValue>,
         initial: Option<&RawValue>,
     ) {
+        if self.ignores_layout
+            && after.is_some_and(|after| self.is_layout_change(before, after, initial))
+        {
+            return;
+        }
         let depth = self.segments.len();
         match after.map(|after| (parse_node(before, depth), parse_node(after, depth))) {
             None if initial.is_some_and(|initial| initial.get() == before.get()) => {}
@@ -242,16 +271,24 @@ impl Comparison<'_> {
             Some((Node::Scalar(before), Node::Scalar(after))) if before == after => {}
             Some((Node::Object(before), Node::Object(after))) => {
                 let initial = match initial.map(|initial| parse_node(initial, depth)) {
-                    Some(Node::Object(fields)) => fields,
-                    _ => BTreeMap::new(),
+                    Some(Node::Object(fields)) => Some(fields),
+                    _ => None,
                 };
+                // A map starts empty. The names of any other object can be fields, also those that
+                // only another variant of an enum has.
+                let is_map = initial.as_ref().is_some_and(BTreeMap::is_empty);
                 for (name, before) in before {
-                    let [after, initial] = [&after, &initial].map(|node| node.get(&name).copied());
+                    let after = after.get(&name).copied();
+                    if self.ignores_layout && after.is_none() && !is_map {
+                        continue;
+                    }
+                    let initial = initial.as_ref().and_then(|fields| fields.get(&name).copied());
                     self.compare_child(&name.0, before, after, initial);
                 }
             }
             Some((Node::Array(before), Node::Array(after))) if after.len() <= before.len() => {
-                let (lost, replacements) = list_unmatched_elements(&before, &after, depth + 1);
+                let (lost, replacements) =
+                    list_unmatched_elements(&before, &after, depth + 1, self.ignores_layout);
                 let mut replacements = replacements.into_iter().map(|index| after[index]);
                 for index in lost {
                     self.compare_child(
@@ -284,14 +321,20 @@ pub(super) fn format_pointer(segments: &[(String, bool)]) -> String {
     segments.iter().fold(String::new(), |pointer, (name, _)| pointer + "/" + &escape_name(name))
 }
 
-/// Pairs the elements that are equal apart from added fields, and returns the indices of the others.
+/// Pairs the elements that are equal apart from added fields, and from removed ones if
+/// `ignores_removed_fields`. Returns the indices of the others.
 fn list_unmatched_elements(
     before: &[&RawValue],
     after: &[&RawValue],
     depth: usize,
+    ignores_removed_fields: bool,
 ) -> (Vec<usize>, Vec<usize>) {
+    let kept_names = ignores_removed_fields.then(|| collect_names(after, depth));
     let mut names = HashSet::new();
-    let mut record_name = |name: &str| names.contains(name) || names.insert(name.to_owned());
+    let mut record_name = |name: &str| {
+        kept_names.as_ref().is_none_or(|kept_names| kept_names.contains(name))
+            && (names.contains(name) || names.insert(name.to_owned()))
+    };
     let before = hash_values(before, depth, false, &mut record_name);
     let after = hash_values(after, depth, false, &mut |name| names.contains(name));
     let list_surplus = |hashes: &[u64], others: &[u64]| {
@@ -306,6 +349,14 @@ fn list_unmatched_elements(
     let lost = list_surplus(&before, &after);
     let replacements = if lost.is_empty() { Vec::new() } else { list_surplus(&after, &before) };
     (lost, replacements)
+}
+
+/// Returns the names in all objects within `values`.
+pub(super) fn collect_names(values: &[&RawValue], depth: usize) -> HashSet<String> {
+    let mut names = HashSet::new();
+    let record_name = &mut |name: &str| names.contains(name) || names.insert(name.to_owned());
+    hash_values(values, depth, false, record_name);
+    names
 }
 
 /// Hashes each of `values` without the fields for which `is_included` fails. The order of their

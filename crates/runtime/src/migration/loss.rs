@@ -8,8 +8,8 @@
 //!   of a field in each item of a collection, and encodings that are not JSON.
 //!
 //! From sandbox version 4, another order of an array is a loss too, unless the array is a set. So is
-//! a value that the old module's `query` shows and its export omits, and a field that the new export
-//! has reset or set to another number, even if the old module restores it.
+//! a value that the old module's `query` shows and its export omits, and the old module's import
+//! excuses only a change of the layout, because it can compute a value again without reading it.
 //!
 //! See journal/migration-check.md.
 
@@ -21,9 +21,10 @@ use tailfold_protocol::version::FormatVersion;
 
 use super::{
     Answers, LostValue, Migration,
-    comparison::list_overwrites,
+    answers::Variation,
+    comparison::{MAX_F64_ERROR, list_overwrites},
     list_losses,
-    order::{Reordering, build_probe, count_elements, list_reorderings},
+    order::{Reordering, build_probe, count_elements, list_inner_reorderings, list_reorderings},
 };
 use crate::{Program, RuntimeError, instance::Instance};
 
@@ -122,7 +123,7 @@ impl Migration<'_> {
         if list_losses(before, after, None).is_empty() {
             return Ok(Vec::new());
         }
-        let initial = self.export_source_instance(self.source.create_instance()?)?;
+        let initial = self.export_instance(self.source.create_instance()?)?;
         let mut losses = list_losses(before, after, initial.as_deref());
         if !losses.is_empty()
             && let Some(restored) = self.restore_source_state(after, memory_bytes)?
@@ -132,9 +133,10 @@ impl Migration<'_> {
             if losses.is_empty() {
                 losses = unrestored;
             }
-            // The source's import can compute a field again without reading it.
             if losses.is_empty() && self.get_target_limits().sandbox_version >= FormatVersion::V4 {
-                losses = list_overwrites(before, after, initial.as_deref());
+                let target_initial = self.export_instance(self.target.create_instance()?)?;
+                losses =
+                    list_overwrites(before, after, initial.as_deref(), target_initial.as_deref());
             }
         }
         Ok(losses)
@@ -172,7 +174,7 @@ impl Migration<'_> {
             Some((copy, exported)) => {
                 self.list_lost_answers(copy, state, exported == state, answers)
             }
-            None => Ok(answers.list_resets()),
+            None => Ok(answers.list_resets(&Variation::default(), MAX_F64_ERROR)),
         }
     }
 
@@ -209,7 +211,45 @@ impl Migration<'_> {
         before: &[u8],
         after: &[u8],
     ) -> Result<Option<LostValue>, RuntimeError> {
-        let reorderings = list_reorderings(before, after);
+        let (ambiguous, certain): (Vec<_>, _) =
+            list_reorderings(before, after).into_iter().partition(|array| array.is_ambiguous);
+        let mut list = self.find_list(before, after, certain)?;
+        if list.is_none() {
+            list = self.find_ambiguous_list(before, after, &ambiguous)?;
+        }
+        let Some(list) = list else { return Ok(None) };
+        let initial = self.export_instance(self.source.create_instance()?)?;
+        Ok(Some(list.describe_loss(initial.as_deref())))
+    }
+
+    /// Either each of `arrays` or its elements are reordered. Returns an element for which neither is a set.
+    fn find_ambiguous_list<'a>(
+        &mut self,
+        before: &[u8],
+        after: &[u8],
+        arrays: &[Reordering<'a>],
+    ) -> Result<Option<Reordering<'a>>, RuntimeError> {
+        if self.find_list(before, after, arrays.to_vec())?.is_none() {
+            return Ok(None);
+        }
+        let element = self.find_list(before, after, list_inner_reorderings(arrays))?;
+        if element.is_none() || arrays.len() == 1 {
+            return Ok(element);
+        }
+        let (first, second) = arrays.split_at(arrays.len() / 2);
+        match self.find_ambiguous_list(before, after, first)? {
+            None => self.find_ambiguous_list(before, after, second),
+            element => Ok(element),
+        }
+    }
+
+    /// Returns one of `reorderings` that is no set.
+    fn find_list<'a>(
+        &mut self,
+        before: &[u8],
+        after: &[u8],
+        reorderings: Vec<Reordering<'a>>,
+    ) -> Result<Option<Reordering<'a>>, RuntimeError> {
         if reorderings.is_empty() {
             return Ok(None);
         }
@@ -232,8 +272,7 @@ impl Migration<'_> {
                     arrays =
                         if self.are_sets(program, before, state, first)? { second } else { first };
                 }
-                let initial = self.export_source_instance(self.source.create_instance()?)?;
-                return Ok(Some(arrays[0].describe_loss(initial.as_deref())));
+                return Ok(Some(arrays[0].clone()));
             }
         }
         Ok(None)
@@ -273,13 +312,10 @@ impl Migration<'_> {
         let mut reversal = Migration::new(self.target, self.source, self.key);
         let restored = reversal.import_state(self.source, state, memory_bytes)?;
         self.gas_used += reversal.gas_used;
-        restored.map_or(Ok(None), |instance| self.export_source_instance(instance))
+        restored.map_or(Ok(None), |instance| self.export_instance(instance))
     }
 
-    fn export_source_instance(
-        &mut self,
-        mut instance: Instance,
-    ) -> Result<Option<Vec<u8>>, RuntimeError> {
+    fn export_instance(&mut self, mut instance: Instance) -> Result<Option<Vec<u8>>, RuntimeError> {
         Ok(self.export_state(&mut instance)?.ok())
     }
 }

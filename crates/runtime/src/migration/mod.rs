@@ -220,9 +220,12 @@ impl<'a> Migration<'a> {
         source_memory_bytes: usize,
     ) -> Result<Result<Instance, MigrationFailure>, RuntimeError> {
         let mut instance = program.create_instance()?;
-        Ok(self.call_import(&mut instance, entry, state, source_memory_bytes)?.map(|()| instance))
+        Ok(self
+            .call_import(&mut instance, entry, state, source_memory_bytes, 0)?
+            .map(|()| instance))
     }
 
+    /// `retained_bytes` is the memory of an earlier state that `instance` holds until the import ends.
     /// After a failure, `instance` must be discarded.
     fn call_import(
         &mut self,
@@ -230,9 +233,10 @@ impl<'a> Migration<'a> {
         entry: Entry,
         state: &[u8],
         source_memory_bytes: usize,
+        retained_bytes: usize,
     ) -> Result<Result<(), MigrationFailure>, RuntimeError> {
         let is_chunked = entry == Entry::ImportStateChunks;
-        let buffer_bytes = if is_chunked { 0 } else { state.len() };
+        let buffer_bytes = retained_bytes + if is_chunked { 0 } else { state.len() };
         let state_bytes = instance.get_memory_bytes() + state.len();
         let budget = self.compute_import_budget(source_memory_bytes, state_bytes, buffer_bytes);
         let mut call = Call::new(&[], state, budget)?;

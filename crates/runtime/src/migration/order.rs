@@ -11,7 +11,9 @@ use std::{
 
 use serde_json::value::RawValue;
 
-use super::comparison::{Excerpt, LostValue, Node, format_pointer, hash_values, parse_node};
+use super::comparison::{
+    Excerpt, LostValue, Node, collect_names, format_pointer, hash_values, parse_node,
+};
 
 /// The hash of a path without its array indexes, which another order changes.
 #[derive(Clone, Copy, Default, PartialEq, Eq, Hash)]
@@ -30,10 +32,13 @@ impl PathPattern {
 pub type ElementCounts = HashMap<PathPattern, usize>;
 
 /// An array that has the same elements in another order after a migration.
+#[derive(Clone)]
 pub struct Reordering<'a> {
     /// The number of arrays that enclose it.
     pub level: usize,
     pub pattern: PathPattern,
+    /// Whether other orders within its elements give the same text, as for `[[1,2],[2,1]]`.
+    pub is_ambiguous: bool,
     /// Its first two elements before the migration.
     first_elements: [&'a RawValue; 2],
     segments: Vec<(String, bool)>,
@@ -73,8 +78,26 @@ pub fn list_reorderings<'a>(before: &'a [u8], after: &'a [u8]) -> Vec<Reordering
     {
         search.visit_values(before, after, 0, PathPattern::default());
     }
-    search.found.sort_by_key(|array| (array.level, array.before.get().as_ptr()));
-    search.found
+    search.into_sorted_arrays()
+}
+
+/// Returns the arrays within the elements of `arrays` that are reordered if each element has kept its
+/// index, in the order of [`list_reorderings`].
+pub fn list_inner_reorderings<'a>(arrays: &[Reordering<'a>]) -> Vec<Reordering<'a>> {
+    let mut search = Search::default();
+    for array in arrays {
+        search.segments.clone_from(&array.segments);
+        let nodes =
+            [array.before, array.after].map(|value| parse_node(value, array.segments.len()));
+        if let [Node::Array(old), Node::Array(new)] = nodes {
+            let pattern = array.pattern.append_segment(None);
+            for (index, pair) in old.into_iter().zip(new).enumerate() {
+                search.visit_child(&index, pair.into(), array.level + 1, pattern);
+            }
+        }
+    }
+    search.found.retain(|array| !array.is_ambiguous);
+    search.into_sorted_arrays()
 }
 
 #[derive(Default)]
@@ -84,6 +107,13 @@ struct Search<'a> {
 }
 
 impl<'a> Search<'a> {
+    fn into_sorted_arrays(mut self) -> Vec<Reordering<'a>> {
+        self.found.sort_by_key(|array| (array.level, array.before.get().as_ptr()));
+        // One of the arrays of `list_inner_reorderings` can enclose another.
+        self.found.dedup_by_key(|array| array.before.get().as_ptr());
+        self.found
+    }
+
     fn visit_child(
         &mut self,
         name: &dyn ToString,
@@ -121,11 +151,12 @@ impl<'a> Search<'a> {
             }
             (Node::Array(old), Node::Array(new)) if old.len() == new.len() => {
                 let (pairs, is_reordered) = pair_elements(&old, &new, depth + 1);
-                if is_reordered {
+                if is_reordered || !pairs.is_sorted() {
                     let (first_elements, segments) = ([old[0], old[1]], self.segments.clone());
                     self.found.push(Reordering {
                         level,
                         pattern,
+                        is_ambiguous: !is_reordered,
                         first_elements,
                         segments,
                         before,
@@ -146,12 +177,7 @@ impl<'a> Search<'a> {
 /// the fields that only one side has. Elements that are equal apart from the order of their own arrays
 /// count as equal, and are paired only if no element has the same order.
 fn pair_elements(before: &[&RawValue], after: &[&RawValue], depth: usize) -> (Vec<usize>, bool) {
-    let [old_names, new_names] = [before, after].map(|values| {
-        let mut names = HashSet::new();
-        let record_name = &mut |name: &str| names.contains(name) || names.insert(name.to_owned());
-        hash_values(values, depth, false, record_name);
-        names
-    });
+    let [old_names, new_names] = [before, after].map(|values| collect_names(values, depth));
     let is_shared = &mut |name: &str| old_names.contains(name) && new_names.contains(name);
     let (mut pairs, mut is_paired) = (vec![None; before.len()], vec![false; after.len()]);
     let mut has_same_order = true;

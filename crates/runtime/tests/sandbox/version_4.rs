@@ -203,12 +203,18 @@ fn create_view_workload(before: View<'_>, restored: [View<'_>; 2]) -> Workload {
 }
 
 fn load_view_module(id: u32, before: View<'_>, imported: [View<'_>; 2]) -> Program {
-    let (initial, mut data) =
-        ([r#"{"layout":2,"balance":0,"ids":{}}"#, INITIAL_ANSWER], String::new());
+    load_deployment(build_view_module(id, before, imported), id, create_limits(FormatVersion::V4))
+}
+
+/// The initial `layout` is 2 in module 1, and 0 in module 2.
+fn build_view_module(id: u32, before: View<'_>, imported: [View<'_>; 2]) -> String {
+    let layout = if id == 1 { 2 } else { 0 };
+    let state = format!(r#"{{"layout":{layout},"balance":0,"is_open":false,"ids":{{}}}}"#);
+    let (initial, mut data) = ([&state, INITIAL_ANSWER], String::new());
     for (index, text) in [initial, before, imported[0], imported[1]].concat().iter().enumerate() {
         data += &format!("(data (i32.const {}) {:?})", index * 100, format!("{text:100}"));
     }
-    let source = build_module(&format!(
+    build_module(&format!(
         r#"{data} (global $at (mut i32) (i32.const 0))
         (func (export "apply") (param i32 i64 i64) (global.set $at (i32.const 200)))
         (func (export "import_state") (param i32)
@@ -217,8 +223,7 @@ fn load_view_module(id: u32, before: View<'_>, imported: [View<'_>; 2]) -> Progr
         (func (export "query") (param i32)
           (call $emit (i32.add (global.get $at) (i32.const 100)) (i32.const 100)))
         (global i32 (i32.const {id}))"#
-    ));
-    load_deployment(source, id, create_limits(FormatVersion::V4))
+    ))
 }
 
 const INITIAL_ANSWER: &str = r#"{"sum":0.0,"best":null,"items":{},"held":0}"#;
@@ -267,7 +272,14 @@ fn a_change_that_is_the_same_in_every_order_of_a_map_is_a_loss() {
 }
 
 /// The answers before an import and after two imports, and the field that has a lost value.
-const VARYING_ANSWERS: [([&str; 3], Option<&str>); 6] = [
+const VARYING_ANSWERS: [([&str; 3], Option<&str>); 10] = [
+    ([r#"{"held":4}"#, r#"{"held":0}"#, r#"{"held":4}"#], None),
+    ([r#"{"items":{"x":-1.5e-5}}"#, r#"{"items":{"x":0.0}}"#, r#"{"items":{"x":3e-5}}"#], None),
+    ([r#"{"items":{"x":[7]}}"#, r#"{"items":{"x":[]}}"#, r#"{"items":{"x":[7]}}"#], None),
+    (
+        [r#"{"items":{"x":1,"y":7}}"#, r#"{"items":{"x":2,"y":0}}"#, r#"{"items":{"x":1,"y":0}}"#],
+        Some("/items"),
+    ),
     ([r#"{"sum":-8.7e-11}"#, r#"{"sum":0.0}"#, r#"{"sum":2.9e-11}"#], None),
     ([r#"{"sum":0.01}"#, r#"{"sum":0.0}"#, r#"{"sum":0.0}"#], Some("/sum")),
     ([r#"{"best":"x"}"#, r#"{"best":"y"}"#, r#"{"best":"z"}"#], None),
@@ -293,7 +305,7 @@ fn a_dry_run_omits_the_fields_that_vary_between_imports() {
         let ([before, after, _], initial) = (answers.map(str::as_bytes), INITIAL_ANSWER.as_bytes());
         let changes =
             workload.list_changed_answers(Answers { before, after, initial: Some(initial) });
-        let paths: Vec<_> = changes.unwrap().into_iter().map(|change| change.path).collect();
+        let paths: Vec<_> = changes.unwrap().into_iter().map(|change| change.field_path).collect();
         assert_eq!(paths, expected_path.as_slice(), "{answers:?}");
     }
 }
@@ -337,8 +349,17 @@ fn an_overwritten_field_is_a_loss_although_the_source_computes_it_again() {
         (r#"{"balance":200}"#, r#"{"balance":100}"#, Some("/balance")),
         (r#"{"ids":{"a":1}}"#, r#"{"ids":{}}"#, Some("/ids")),
         (r#"{"ids":{"a":{"paid":true}}}"#, r#"{"ids":{"a":{"paid":false}}}"#, Some("/ids")),
-        (r#"{"layout":2}"#, r#"{"layout":0}"#, Some("/layout")),
-        (r#"{"layout":2}"#, r#"{"layout":1}"#, None),
+        (r#"{"layout":2}"#, r#"{"layout":0}"#, None),
+        (r#"{"layout":2}"#, r#"{"layout":1}"#, Some("/layout")),
+        (r#"{"ids":{"a":1,"b":-1}}"#, r#"{"ids":{"a":1}}"#, Some("/ids")),
+        (r#"{"balance":0}"#, r#"{"balance":200}"#, Some("/balance")),
+        (r#"{"balance":200}"#, r#"{"balance":null}"#, Some("/balance")),
+        (r#"{"is_open":false}"#, r#"{"is_open":true}"#, Some("/is_open")),
+        (r#"{"ids":{"a":"gold"}}"#, r#"{"ids":{"a":"silver"}}"#, Some("/ids")),
+        (r#"{"ids":[{"a":1},{"a":2}]}"#, r#"{"ids":[{"a":1},{"a":3}]}"#, Some("/ids")),
+        (r#"{"ids":[1,2]}"#, r#"{"ids":[1]}"#, Some("/ids")),
+        (r#"{"variant":"b","reserve":0}"#, r#"{"variant":"b"}"#, None),
+        (r#"{"ids":[{"a":1,"b":0},{"a":2,"b":0}]}"#, r#"{"ids":[{"a":1},{"a":2}]}"#, None),
         (r#"{"balance":200}"#, r#"{"balance":"200"}"#, None),
         (r#"{"balance":200,"ids":{"a":{"paid":false}}}"#, r#"{"ids":{"a":{}}}"#, None),
     ] {
@@ -347,11 +368,60 @@ fn an_overwritten_field_is_a_loss_although_the_source_computes_it_again() {
     }
 }
 
-/// A known issue: a set of the two tuples, or a list of two sets, can change in the same way.
+/// A known issue: the initial state has no such map, so its key looks like a removed field.
 #[test]
-#[should_panic(expected = "the swapped fields pass")]
-fn swapped_fields_of_mirrored_tuples_are_a_loss() {
-    let [before, after] = ["[[1,2],[2,1]]", "[[2,1],[1,2]]"].map(|state| [state, "{}"]);
+#[should_panic(expected = "the dropped entry passes")]
+fn a_dropped_entry_of_a_nested_map_that_the_source_computes_again_is_a_loss() {
+    let [before, after] = [r#"{"ids":{"a":{"EUR":1,"USD":2}}}"#, r#"{"ids":{"a":{"EUR":1}}}"#]
+        .map(|state| [state, "{}"]);
     let verdict = migrate_views(before, before, after);
-    assert!(verdict != MigrationVerdict::Migrated, "the swapped fields pass");
+    assert!(verdict != MigrationVerdict::Migrated, "the dropped entry passes");
+}
+
+/// Migrates `[[1,2],[2,1]]` to `[[2,1],[1,2]]`. The source exports `outer_probe` after it has imported
+/// a repeated pair, and `inner_probe` after repeated numbers.
+fn migrate_mirrored_arrays(outer_probe: &str, inner_probe: &str) -> MigrationVerdict {
+    let load_module = |id, state: &str| {
+        // The digits at the offsets 4 and 8 identify the imported text.
+        let source = build_module(&format!(
+            r#"(data (i32.const 0) "{state:20}{outer_probe:20}{inner_probe:20}")
+            (global $at (mut i32) (i32.const 0))
+            (func (export "apply") (param i32 i64 i64))
+            (func (export "import_state") (param i32) (call $read (i32.const 100))
+              (if (i32.eq (i32.load8_u (i32.const 108)) (i32.const 49)) (then (global.set $at (i32.const 20))))
+              (if (i32.eq (i32.load8_u (i32.const 104)) (i32.const 49)) (then (global.set $at (i32.const 40)))))
+            (func (export "export_state") (call $emit (global.get $at) (i32.const 20)))"#
+        ));
+        load_deployment(source, id, create_limits(FormatVersion::V4))
+    };
+    let mut workload = Workload::new(&load_module(1, "[[1,2],[2,1]]")).unwrap();
+    workload.migrate_to(&load_module(2, "[[2,1],[1,2]]")).unwrap()
+}
+
+#[test]
+fn swapped_fields_of_mirrored_tuples_are_a_loss() {
+    for (outer_probe, inner_probe, expected_path) in [
+        ("[[1,2],[1,2]]", "[[1,1],[2,2]]", Some("the exported state")),
+        ("[[1,2]]", "[[1,1],[2,2]]", None),
+        ("[[1,2],[1,2]]", "[[1],[2]]", None),
+    ] {
+        let verdict = migrate_mirrored_arrays(outer_probe, inner_probe);
+        assert_eq!(verdict, build_verdict(expected_path), "{outer_probe} {inner_probe}");
+    }
+}
+
+#[test]
+fn a_repeated_import_has_memory_for_the_previous_state() {
+    let [first, second] = [r#"{"best":"y"}"#, r#"{"best":"x"}"#].map(|answer| [STATE, answer]);
+    // Each import allocates three times the limit of 8 MiB.
+    let import = r#"(func (export "import_state") (param i32)"#;
+    let allocation =
+        "(if (i32.lt_s (memory.grow (i32.const 384)) (i32.const 0)) (then unreachable))";
+    let source = build_view_module(1, second, [first, second])
+        .replace(import, &format!("{import} {allocation}"));
+    let program = load_deployment(source, 1, create_limits(FormatVersion::V4));
+    let mut workload = Workload::new(&program).unwrap();
+    apply_data(&mut workload, b"input").unwrap();
+    let verdict = workload.migrate_to(&load_view_module(2, second, [first; 2])).unwrap();
+    assert_eq!(verdict, MigrationVerdict::Migrated);
 }
