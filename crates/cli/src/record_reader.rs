@@ -397,6 +397,14 @@ mod tests {
         assert!(read_all(content.trim_end().as_bytes(), RecordFormat::Base64).is_err());
     }
 
+    /// A known issue: the input equals three records of these sizes.
+    #[test]
+    #[should_panic(expected = "the first value was split")]
+    fn refuses_a_value_of_two_lines_before_a_short_one() {
+        let result = read_all(encode_lines(&[57, 43, 20]).as_bytes(), RecordFormat::Base64);
+        assert!(result.is_err(), "the first value was split");
+    }
+
     #[test]
     fn accepts_base64_records_that_have_the_width_of_wrapped_lines() {
         for sizes in
