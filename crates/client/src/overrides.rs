@@ -166,6 +166,7 @@ mod tests {
                 override_count: last_index.map_or(0, |_| override_count),
                 has_lost_data: false,
                 is_catching_up: false,
+                source_error: None,
             };
             (NodeId::new(Role::Log, node_index), replica)
         });

@@ -433,4 +433,7 @@ pub struct ReplicaStatus {
     /// Whether the replica needs a checkpoint, or a replica of its node is far behind its leader.
     #[serde(default, with = "crate::version::since_v4")]
     pub is_catching_up: bool,
+    /// Why the replica repeatedly fails to read the files of `remote_file_count`.
+    #[serde(default, with = "crate::version::since_v4")]
+    pub source_error: Option<String>,
 }

@@ -1,6 +1,6 @@
 //! The age and the problems of the cluster's backup.
 
-use std::time::Duration;
+use std::{collections::BTreeMap, time::Duration};
 
 use serde::Serialize;
 use tailfold_client::{ClusterBackup, ClusterStatus};
@@ -16,6 +16,7 @@ use super::{Problem, diagnosis::list_replicas, format_list};
 pub const MAX_BACKUP_AGE: Duration = Duration::from_mins(1);
 /// The same for a backup whose last upload failed.
 const MAX_FAILING_AGE: Duration = Duration::from_secs(10);
+const SOURCE_REMEDY: &str = "Keep the source, and give every log node access to it and its credentials. The copy then continues by itself.";
 
 /// The continuous backup to the archive.
 #[derive(Debug, Serialize, ToSchema)]
@@ -113,6 +114,10 @@ impl BackupReport {
                 format!("The archive is unavailable to {}.", format_list(&self.failing_nodes)),
                 "Make the same archive available to every log node. The node's log has the cause.",
             )),
+            Some(error) if self.inherited_bytes > 0 => problems.push(Problem::new(
+                format!("The backup still depends on the source of the restore, and fails: {error}."),
+                SOURCE_REMEDY,
+            )),
             _ => {}
         }
         let names: Vec<_> = self.damaged_objects.iter().map(|object| &object.name).collect();
@@ -145,4 +150,41 @@ pub(super) fn diagnose_unknown_age(error: &Error) -> Problem {
 /// Returns the number of files that replicas still read from the source of a restore.
 pub(super) fn count_remote_files(status: &ClusterStatus) -> u64 {
     list_replicas(status).map(|(_, replica)| replica.remote_file_count).sum()
+}
+
+/// Reports the log nodes that cannot copy those files.
+pub(super) fn diagnose_source(status: &ClusterStatus) -> Option<Problem> {
+    let errors: BTreeMap<_, _> = list_replicas(status)
+        .filter_map(|(node, replica)| Some((node, replica.source_error.as_ref()?)))
+        .collect();
+    let (error, nodes) = (errors.values().next()?, Vec::from_iter(errors.keys()));
+    Some(Problem::new(
+        format!(
+            "{} cannot copy files from the source of the restore: {error}.",
+            format_list(&nodes)
+        ),
+        SOURCE_REMEDY,
+    ))
+}
+
+#[cfg(test)]
+mod tests {
+    use tailfold_protocol::{GroupId, Timestamp, backup::BackupStatus};
+
+    use super::*;
+
+    #[test]
+    fn a_current_backup_that_cannot_copy_its_source_is_a_problem() {
+        for (inherited_bytes, expected_count) in [(0, 0), (1, 1)] {
+            let status = BackupStatus {
+                restorable_period: Some(Period { start: Timestamp(0), end: Timestamp(0) }),
+                error: Some("no credentials".into()),
+                inherited_bytes,
+                ..BackupStatus::default()
+            };
+            let report =
+                BackupReport::from(ClusterBackup { groups: [(GroupId(0), status)].into() });
+            assert_eq!(report.diagnose_problems().len(), expected_count);
+        }
+    }
 }

@@ -196,6 +196,7 @@ impl ClusterReport {
         let restore_pause = diagnose_restore_pause(&status);
         let has_restore_pause = restore_pause.is_some();
         problems.extend(restore_pause);
+        problems.extend(crate::backup::diagnose_source(&status));
         problems.extend(list_wait_problems(&waits, &applications, false));
         let mut warnings = Vec::from_iter(matches!(backup, Ok(None)).then(diagnose_absence));
         warnings.extend(applications.iter().filter_map(diagnose_old_rules));

@@ -419,6 +419,11 @@ mod tests {
     /// Node N reports `views[N]` for the metadata group: its leader and its voters. The placement has
     /// `placed_count` nodes.
     fn list_causes(views: &[(u32, &[u32])], placed_count: u32) -> Vec<String> {
+        let status = build_status(views, placed_count);
+        diagnose_cluster(&status, Timestamp(0)).into_iter().map(|problem| problem.cause).collect()
+    }
+
+    fn build_status(views: &[(u32, &[u32])], placed_count: u32) -> ClusterStatus {
         let create_id = |index| NodeId::new(Role::Log, index);
         let mut map = ClusterMap::new(1, 3, Default::default());
         map.metadata_group.replicas = (0..placed_count).map(create_id).collect();
@@ -441,6 +446,7 @@ mod tests {
                 override_count: 0,
                 has_lost_data: false,
                 is_catching_up: false,
+                source_error: None,
             };
             let lanes = vec![LaneStatus {
                 degradations: Vec::new(),
@@ -452,8 +458,17 @@ mod tests {
             map.nodes.insert(node, info);
             log_nodes.insert(node, Ok(LogNodeStatus { lanes }));
         }
-        let status = ClusterStatus { cluster_map: map.into(), shards: Vec::new(), log_nodes };
-        diagnose_cluster(&status, Timestamp(0)).into_iter().map(|problem| problem.cause).collect()
+        ClusterStatus { cluster_map: map.into(), shards: Vec::new(), log_nodes }
+    }
+
+    #[test]
+    fn reports_a_log_node_that_cannot_read_the_source_of_a_restore() {
+        let mut status = build_status(&[(0, &[0, 1][..]); 2], 2);
+        assert!(crate::backup::diagnose_source(&status).is_none());
+        let node = status.log_nodes.values_mut().next_back().unwrap().as_mut().unwrap();
+        node.lanes[0].replicas[0].source_error = Some("no credentials".into());
+        let cause = crate::backup::diagnose_source(&status).unwrap().cause;
+        assert!(cause.starts_with("log-1 ") && cause.contains("no credentials"), "{cause}");
     }
 
     #[test]

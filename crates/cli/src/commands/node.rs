@@ -345,6 +345,7 @@ mod tests {
                 override_count: 0,
                 has_lost_data: false,
                 is_catching_up: false,
+                source_error: None,
             };
             let lanes = vec![LaneStatus {
                 degradations: Vec::new(),

@@ -81,6 +81,7 @@ impl StatusSource<'_> {
             override_count: self.raft.get_override_count(),
             has_lost_data: self.raft.has_lost_data(),
             is_catching_up: self.is_catching_up,
+            source_error: self.store.find_source_error().map(str::to_owned),
             rejoining_voters,
             stalled_voters: self.apply_stall.list_stalled_voters(self.raft),
             conflict_index: self.raft.get_conflict_index().filter(|_| is_exportable),

@@ -18,6 +18,8 @@ use crate::StorageError;
 
 /// The retry delay doubles with each consecutive failure, up to this many times.
 const MAX_BACKOFF_DOUBLINGS: u32 = 4;
+/// Fewer consecutive failures to copy a file from the source of a restore count as transient.
+const MIN_SOURCE_FAILURE_COUNT: u32 = 3;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(super) enum Task {
@@ -55,6 +57,8 @@ pub(super) struct Scheduler {
     sender: mpsc::Sender<JobResult>,
     receiver: mpsc::Receiver<JobResult>,
     tasks: [TaskState; TASK_COUNT],
+    /// Set while [`Task::FetchFiles`] repeatedly finds the source unavailable.
+    pub source_error: Option<String>,
     is_scheduling_requested: bool,
     deadline: Option<MonotonicTime>,
     /// The time of the current `poll`.
@@ -72,6 +76,7 @@ impl Scheduler {
             sender,
             receiver,
             tasks: Default::default(),
+            source_error: None,
             is_scheduling_requested: true,
             deadline: None,
             now: MonotonicTime::default(),
@@ -150,6 +155,12 @@ impl GroupStore {
     ) -> Result<(), StorageError> {
         let failure_count = std::mem::take(&mut self.scheduler.tasks[task as usize]).failure_count;
         self.scheduler.request_scheduling();
+        if task == Task::FetchFiles {
+            self.scheduler.source_error = (result.as_ref().err())
+                .filter(|error| matches!(error, StorageError::ArchiveUnavailable { .. }))
+                .filter(|_| failure_count >= MIN_SOURCE_FAILURE_COUNT - 1)
+                .map(StorageError::to_string);
+        }
         match result {
             Ok(completion) => completion(self),
             Err(error) if error.is_fatal() => return Err(error),

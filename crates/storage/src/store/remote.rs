@@ -84,6 +84,11 @@ impl GroupStore {
         self.manifest.remote_files.as_ref().map_or(0, |_| count_files() as u64)
     }
 
+    /// Returns the error with which the copy of the remote files repeatedly fails.
+    pub fn find_source_error(&self) -> Option<&str> {
+        self.scheduler.source_error.as_deref().filter(|_| self.count_remote_files() > 0)
+    }
+
     pub(super) fn start_file_fetch(&mut self) -> Option<()> {
         self.manifest.remote_files.as_ref()?;
         let Some(file) = select_remote_file(&self.manifest).cloned() else {

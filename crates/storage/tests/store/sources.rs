@@ -1,6 +1,9 @@
 //! Copies of files from the source of a restore.
 
-use std::{collections::BTreeMap, sync::Arc};
+use std::{
+    collections::BTreeMap,
+    sync::{Arc, atomic::Ordering},
+};
 
 use bytes::Bytes;
 use tailfold_protocol::{GroupId, Timestamp};
@@ -13,9 +16,8 @@ use crate::{
     replica::{DIRECTORY, MemoryArchive, Replica, create_config},
 };
 
-#[test]
-fn copies_a_damaged_object_once_it_is_put_back() {
-    let (model, original) = create_history(LONG_HORIZON, 300, Replica::new(None));
+/// Returns a replica whose files are all remote, and their source.
+fn restore_replica(original: &Replica) -> (Replica, Arc<MemoryArchive>) {
     let (checkpoint, source) =
         (original.store.get_durable_checkpoint(), Arc::<MemoryArchive>::default());
     let mut names = BTreeMap::new();
@@ -35,7 +37,28 @@ fn copies_a_damaged_object_once_it_is_put_back() {
             .unwrap();
     store.flush_checkpoints().unwrap();
     replica.reopen().unwrap();
+    (replica, source)
+}
 
+#[test]
+fn reports_an_unavailable_source_until_the_files_are_copied() {
+    let (_, original) = create_history(LONG_HORIZON, 300, Replica::new(None));
+    let (mut replica, source) = restore_replica(&original);
+    for is_down in [true, false] {
+        source.is_down.store(is_down, Ordering::Relaxed);
+        for _ in 0..200 {
+            replica.run_job().unwrap();
+        }
+        assert_eq!(replica.store.find_source_error().is_some(), is_down);
+        assert_eq!(replica.store.count_remote_files() > 0, is_down);
+    }
+}
+
+#[test]
+fn copies_a_damaged_object_once_it_is_put_back() {
+    let (model, original) = create_history(LONG_HORIZON, 300, Replica::new(None));
+    let (mut replica, source) = restore_replica(&original);
+    let checkpoint = original.store.get_durable_checkpoint();
     let name = checkpoint.list_files().next().unwrap().hash.to_string();
     let intact = source.objects.lock().remove(&name).unwrap();
     source.objects.lock().insert(name.clone(), Bytes::from(vec![0; intact.len()]));
