@@ -84,6 +84,13 @@ impl ElectionTimer {
         self.recovery_attempt_count += u32::from(!is_voter);
     }
 
+    /// Returns a candidate's timeout. Each failed recovery doubles it, and also its distinct values, so
+    /// that split votes become less likely as they become longer.
+    fn compute_retry_ticks(&self, min_ticks: u32) -> u32 {
+        let exponent = self.recovery_attempt_count.saturating_sub(1).min(MAX_BACKOFF_EXPONENT);
+        (min_ticks << exponent) + self.random % (ELECTION_SLOT_COUNT << exponent)
+    }
+
     pub fn has_lease(&self) -> bool {
         self.has_lease
     }
@@ -130,10 +137,7 @@ impl RaftNode {
             (Role::Candidate(election), _) if election.is_pre_vote => {
                 1 + random % (ELECTION_SLOT_COUNT - 1)
             }
-            (Role::Candidate(_), _) => {
-                let exponent = self.timer.recovery_attempt_count.saturating_sub(1);
-                (min_ticks + random % ELECTION_SLOT_COUNT) << exponent.min(MAX_BACKOFF_EXPONENT)
-            }
+            (Role::Candidate(_), _) => self.timer.compute_retry_ticks(min_ticks),
             // The followers' timers can differ by a tick, so the first turn has two.
             (_, Some(rank)) => min_ticks + rank + u32::from(rank > 0),
             (_, None) => min_ticks + random % ELECTION_SLOT_COUNT,
@@ -157,5 +161,25 @@ impl RaftNode {
     /// Returns the ticks since the last contact with a leader, or `None` if there was none yet.
     pub fn get_leaderless_ticks(&self) -> Option<u32> {
         self.timer.has_seen_leader.then_some(self.timer.leaderless_ticks)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::collections::BTreeSet;
+
+    use super::*;
+
+    #[test]
+    fn each_failed_recovery_halves_the_probability_of_equal_timeouts() {
+        let count_timeouts = |recovery_attempt_count| {
+            let timers = (0..1000).map(|random| ElectionTimer {
+                random,
+                recovery_attempt_count,
+                ..Default::default()
+            });
+            BTreeSet::from_iter(timers.map(|timer| timer.compute_retry_ticks(7))).len()
+        };
+        assert_eq!([1, 2, 3, 4, 5].map(count_timeouts), [4, 8, 16, 32, 64]);
     }
 }
