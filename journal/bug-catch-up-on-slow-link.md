@@ -24,3 +24,8 @@ freezes during a catch-up, the interrupted transfers are repeated four at a time
 **Tests.** `a_checkpoint_transfer_continues_while_a_piece_is_arriving` and `an_export_does_not_expire_while_a_piece_is_being_sent`. `a_slow_fetch_waits_for_a_permit_of_the_node`
 covers only the counting, because the simulator has no bandwidth for connections to share. The
 simulator's slow paths now keep their connections open and count segments.
+
+**A bug of this fix.** A model's independent test froze the fast source once for 7 s. Every source had then failed, so the transfers stayed on
+one with 1 Mbit/s, where the earlier code had finished in 15 s. Undoing the fix would bring back endless restarts, which need fewer faults. A
+repair must try the other source while the slow transfer continues, and was not built. The expected failure is
+`a_checkpoint_transfer_returns_to_a_fast_source_that_was_frozen`.
