@@ -159,8 +159,10 @@ impl Simulation {
             records.push(&AppendRecord { app: APP, key: &key, idempotency_key: &[], data });
         }
         let shard = self.world.config.initial_map.locate_shard(APP, &key);
-        // A client of release 0.2 sends all applications of a producer in one session.
+        // A client of release 0.2 sends all applications of a producer in one session, where one that
+        // is not installed delays the others. The client that probes the progress has no such session.
         let session_app = self.world.scheduler.draw_item(&[APP, crate::traffic::APP]);
+        let session_app = if client == Traffic::CLIENTS[0] { session_app } else { APP };
         if let Some((core, now)) = self.world.access_client(client) {
             core.submit_append(
                 now,
