@@ -24,11 +24,10 @@ def format_error(message: str) -> dict[str, Any]:
     return {"error": {"code": "unavailable", "message": message}}
 
 
-@contextlib.contextmanager
 def serve_gateway(
     get_response: Callable[[str], tuple[int, list[dict[str, Any]]]],
     tls_context: ssl.SSLContext | None = None,
-) -> Iterator[str]:
+) -> contextlib.AbstractContextManager[str]:
     """Yields a URL. `get_response` returns the status and the lines for a path."""
 
     class Handler(http.server.BaseHTTPRequestHandler):
@@ -41,7 +40,14 @@ def serve_gateway(
                 self.end_headers()
                 self.wfile.write(body)
 
-    with http.server.ThreadingHTTPServer(("127.0.0.1", 0), Handler) as server:
+    return serve_handler(Handler, tls_context)
+
+
+@contextlib.contextmanager
+def serve_handler(
+    handler: type[http.server.BaseHTTPRequestHandler], tls_context: ssl.SSLContext | None = None
+) -> Iterator[str]:
+    with http.server.ThreadingHTTPServer(("127.0.0.1", 0), handler) as server:
         if tls_context:
             server.socket = tls_context.wrap_socket(server.socket, server_side=True)
         threading.Thread(target=server.serve_forever, daemon=True).start()
@@ -176,3 +182,16 @@ def test_keeps_a_slow_request_unless_another_gateway_can_do_better(
     ):
         transport = _transport.Transport([url, alternative_url], "token", None, 30)
         assert json.loads(transport.send_request("GET", "/slow")) == STATE
+
+
+@pytest.mark.parametrize("header_end", [b"", b"content-type: appl", b"transfer-encoding: chu"])
+def test_retries_a_response_that_ends_inside_its_header(header_end: bytes) -> None:
+    body = b'{"key":"a","input_offset":0,"kind":"trap","reason":"","is_open":true}\n'
+    endings = [header_end, b"content-length: %d\r\n\r\n%b" % (len(body), body)]
+
+    class Handler(http.server.BaseHTTPRequestHandler):
+        def do_GET(self) -> None:
+            self.wfile.write(b"HTTP/1.1 200 OK\r\n" + endings.pop(0))
+
+    with serve_handler(Handler) as url:
+        assert [fault.key for fault in Client(url, "token").list_faults("app")] == ["a"]

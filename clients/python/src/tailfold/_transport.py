@@ -307,6 +307,9 @@ class Transport:
             is_sent = True
             connection.request(method, url.path.rstrip("/") + path, body, headers)
             response = connection.getresponse()
+            # http.client takes the end of the connection for the end of the header.
+            if response.length is None and not response.chunked and not response.peek(1):
+                raise http.client.IncompleteRead(b"")
             if response.status >= 300:
                 raise _read_error(response)
             yield response
