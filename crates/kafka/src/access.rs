@@ -22,13 +22,19 @@ use crate::{
 pub(crate) struct Caller {
     pub broker: Arc<Broker>,
     pub grant: Grant,
+    /// Whether the client is known never to give a sequence of one epoch to other records.
+    pub has_stable_sequences: bool,
     token_hash: Digest,
 }
 
 impl Caller {
-    pub fn new(broker: Arc<Broker>, token_hash: Digest) -> Result<Self, Error> {
+    pub fn new(
+        broker: Arc<Broker>,
+        token_hash: Digest,
+        has_stable_sequences: bool,
+    ) -> Result<Self, Error> {
         let grant = broker.client.get_cluster_map().find_grant(&token_hash)?.clone();
-        let caller = Self { broker, grant, token_hash };
+        let caller = Self { broker, grant, has_stable_sequences, token_hash };
         caller.check_token().map(|()| caller)
     }
 

@@ -143,7 +143,7 @@ impl BatchRun {
                     allocated_at: stream.producer.get_allocation_time(),
                 };
                 self.sender.insert(
-                    PartSender::resume(broker, stream, (&first_batch, &segments), &self.results)
+                    PartSender::resume(caller, stream, (&first_batch, &segments), &self.results)
                         .await?,
                 )
             }

@@ -27,6 +27,7 @@ use super::{
     validation::InputBatch,
 };
 use crate::{
+    access::Caller,
     broker::{Broker, describe_wrong_response},
     error::Refusal,
 };
@@ -109,13 +110,19 @@ fn has_records(segments: &[Segment], shard: GroupId) -> bool {
     segments.iter().any(|segment| segment.find_records(shard).is_some())
 }
 
-/// Returns the shards that have been unavailable since before the producer received its id, unless
-/// `segments` need one. They have no part of the producer, under whatever sequences it sent them.
+/// Returns shards that `segments` do not need, and that hold no other records under the sequences
+/// that the producer sends. That is any shard if its sequences are stable. Otherwise a shard must have
+/// been unavailable since before the producer received its id.
 async fn list_skippable_shards(
-    broker: &Broker,
+    caller: &Caller,
     batch: &FirstBatch,
     segments: &[Segment],
 ) -> Result<Vec<GroupId>, Refusal> {
+    let broker = &caller.broker;
+    if caller.has_stable_sequences {
+        let shards = caller.get_map().list_shards();
+        return Ok(shards.filter(|shard| !has_records(segments, *shard)).collect());
+    }
     let outages = broker
         .client
         .get_cluster_map()
@@ -131,22 +138,31 @@ async fn list_skippable_shards(
     Ok(outages.into_iter().filter_map(|(shard, outage)| (age <= outage).then_some(shard)).collect())
 }
 
-/// Returns the default for each of `skipped_shards`.
+/// Also returns those of `skippable_shards` that are unavailable, whose reports are the default.
 async fn collect_reports(
     broker: &Broker,
     command: &KafkaCommand,
-    skipped_shards: &[GroupId],
-) -> Result<Vec<StreamReport>, Refusal> {
-    let reports = broker.client.get_cluster_map().list_shards().map(|shard| async move {
-        if skipped_shards.contains(&shard) {
-            return Ok(StreamReport::default());
-        }
-        match broker.send_command(shard, command.clone()).await? {
-            KafkaResponse::Stream(report) => Ok(report),
+    skippable_shards: &[GroupId],
+) -> Result<(Vec<StreamReport>, Vec<GroupId>), Refusal> {
+    let shards = broker.client.get_cluster_map().list_shards();
+    let reports = shards.map(|shard| async move {
+        let response = async { broker.send_command(shard, command.clone()).await };
+        let response = match skippable_shards.contains(&shard) {
+            true => match broker.presence.complete_unless_unavailable(shard, response).await {
+                Err(Error::Unavailable(_)) => return Ok(None),
+                response => response?,
+            },
+            false => response.await?,
+        };
+        match response {
+            KafkaResponse::Stream(report) => Ok(Some(report)),
             other => Err(describe_wrong_response(other)),
         }
     });
-    try_join_all(reports).await.map_err(convert_shard_error)
+    let reports = try_join_all(reports).await.map_err(convert_shard_error)?;
+    let skipped = (0..).map(GroupId).zip(&reports).filter(|(_, report)| report.is_none());
+    let skipped_shards = skipped.map(|(shard, _)| shard).collect();
+    Ok((reports.into_iter().map(Option::unwrap_or_default).collect(), skipped_shards))
 }
 
 pub(super) fn has_history(broker: &Broker) -> bool {
@@ -155,19 +171,19 @@ pub(super) fn has_history(broker: &Broker) -> bool {
 
 impl PartSender {
     pub async fn resume(
-        broker: &Broker,
+        caller: &Caller,
         stream: StreamId,
         (batch, segments): (&FirstBatch, &[Segment]),
         results: &EpochResults,
     ) -> Result<Self, Refusal> {
-        let epoch = batch.epoch;
+        let (broker, epoch) = (&caller.broker, batch.epoch);
         let pipeline_id = has_history(broker).then(|| broker.draw_random());
         let resume = KafkaCommand::ResumeStream { stream, epoch, pipeline_id };
-        let mut skipped_shards = list_skippable_shards(broker, batch, segments).await?;
-        let mut reports = collect_reports(broker, &resume, &skipped_shards).await?;
+        let skippable_shards = list_skippable_shards(caller, batch, segments).await?;
+        let (mut reports, mut skipped_shards) =
+            collect_reports(broker, &resume, &skippable_shards).await?;
         if !skipped_shards.is_empty() && !Pipeline::can_resume_without_shards(batch, &reports) {
-            skipped_shards.clear();
-            reports = collect_reports(broker, &resume, &[]).await?;
+            (reports, skipped_shards) = collect_reports(broker, &resume, &[]).await?;
         }
         let follows_refusal = batch.follows_refusal
             || reports.iter().any(|report| report.state.has_refusal_before(batch));
@@ -191,8 +207,8 @@ impl PartSender {
             // it that is still in flight through another connection must not be saved afterward.
             Err(ResumeError::Gap { .. }) if batch.is_oldest_pending => {
                 let seal = KafkaCommand::SealStream { stream, epoch };
-                let result = Pipeline::resume(batch, &collect_reports(broker, &seal, &[]).await?);
-                result.expect_err("a sealed epoch has no pipeline")
+                let (reports, _) = collect_reports(broker, &seal, &[]).await?;
+                Pipeline::resume(batch, &reports).expect_err("a sealed epoch has no pipeline")
             }
             Err(error) => error,
         };

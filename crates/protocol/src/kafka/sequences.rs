@@ -305,7 +305,8 @@ impl Pipeline {
     }
 
     /// Returns whether [`Self::resume`] needs no more than `reports`, in which the default stands for
-    /// a shard without a part of the stream. The pipeline must send no part to such a shard.
+    /// a shard without a part that conflicts with the producer's batches. The pipeline must send no
+    /// part to such a shard. A part of an earlier batch there shows as a gap.
     ///
     /// A later epoch and a gap must be known to every shard, and so must any record of an expiry.
     pub fn can_resume_without_shards(first_batch: &FirstBatch, reports: &[StreamReport]) -> bool {

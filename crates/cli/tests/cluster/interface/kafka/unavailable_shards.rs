@@ -2,7 +2,11 @@
 
 use std::time::Duration;
 
-use kafka_protocol::ResponseError::NotLeaderOrFollower;
+use kafka_protocol::{
+    ResponseError::{NotLeaderOrFollower, RequestTimedOut},
+    messages::ApiVersionsRequest,
+};
+use tailfold_bench::kafka_client::KafkaConnection;
 use tailfold_kafka::records::BatchWriter;
 use tailfold_protocol::GroupId;
 use tokio::time::timeout;
@@ -10,7 +14,7 @@ use tokio::time::timeout;
 use super::{
     consumers::{LATEST, query_offset},
     partial_batches::deploy_and_connect,
-    support::KEY_COUNT,
+    support::{KEY_COUNT, Peer},
 };
 use crate::support::{acquire_cluster_permit, start_cluster, wait_until};
 
@@ -66,7 +70,76 @@ async fn a_new_client_uses_the_available_shards() -> anyhow::Result<()> {
     Ok(())
 }
 
-/// The unavailable shard can hold a batch under the same sequences, so the producer must wait.
+#[tokio::test(flavor = "multi_thread")]
+async fn an_earlier_producer_with_stable_sequences_uses_the_available_shards() -> anyhow::Result<()>
+{
+    let _permit = acquire_cluster_permit().await;
+    let cluster = start_cluster("--log-nodes 6 --replicas 3").await?;
+    let (client, app, mut first_peer) = deploy_and_connect(&cluster).await?;
+    let (map, access) = (client.get_cluster_map(), cluster.get_access());
+    let failed_nodes = map.shards[0].replicas[..2].to_vec();
+    let healthy_shard = map.list_shards().find(|shard| {
+        !failed_nodes.iter().all(|node| map.shards[shard.0 as usize].replicas.contains(node))
+    });
+    let [failed_key, healthy_key] = [GroupId(0), healthy_shard.unwrap()].map(|shard| {
+        let mut keys = (0..).map(|number| format!("m{number}"));
+        keys.find(|key| client.locate_shard(app, key) == shard).unwrap()
+    });
+    let build_batch = |key: &str, sequence| {
+        let mut batch = BatchWriter::new(0, 0);
+        (0..KEY_COUNT as i64)
+            .for_each(|offset| batch.push_record(offset, key.as_bytes(), None, &[]));
+        batch.finish_batch(sequence)
+    };
+    let connect_as = async |name: &'static str| {
+        let address = access.gateway_urls[0].trim_start_matches("http://");
+        let mut connection = KafkaConnection::connect(address).await.unwrap();
+        let request = ApiVersionsRequest::default().with_client_software_name(name.into());
+        connection.exchange_request_in(3, &request).await.unwrap();
+        let token = &access.client_config.token.as_ref().unwrap().0;
+        Peer(connection.authenticate(token).await.unwrap())
+    };
+    let produce_until_saved = async |peer: &mut Peer, batch: Vec<u8>| {
+        wait_until("the batch is saved", async || {
+            peer.produce_batch("echo", batch.clone()).await.is_ok()
+        })
+        .await
+    };
+    let idle = first_peer.create_producer().await;
+    let active = first_peer.create_producer().await;
+    let blocked = first_peer.create_producer().await;
+    produce_until_saved(&mut first_peer, build_batch(&failed_key, active(0, 0))).await?;
+    produce_until_saved(&mut first_peer, build_batch(&healthy_key, active(0, 1))).await?;
+    produce_until_saved(&mut first_peer, build_batch(&failed_key, blocked(0, 0))).await?;
+    cluster.kill_nodes(&failed_nodes)?;
+
+    // A first batch, and after a reconnection a retry and a new batch.
+    let mut peer = connect_as("apache-kafka-java").await;
+    for sequence in [idle(0, 0), active(0, 1), active(0, 2)] {
+        produce_until_saved(&mut peer, build_batch(&healthy_key, sequence)).await?;
+    }
+    // Only the failed shard can confirm the previous batch, or show that a sequence is reused.
+    let (mut stable_peer, mut other_peer) =
+        (connect_as("librdkafka").await, connect_as("other").await);
+    let results = tokio::join!(
+        stable_peer.produce_batch("echo", build_batch(&healthy_key, blocked(0, 1))),
+        other_peer.produce_batch("echo", build_batch(&healthy_key, blocked(0, 0))),
+    );
+    assert_eq!(results, (Err(RequestTimedOut), Err(RequestTimedOut)));
+
+    cluster.start_nodes(&failed_nodes)?;
+    for (key, index) in [(&failed_key, 3), (&failed_key, 0), (&healthy_key, 1), (&healthy_key, 2)] {
+        produce_until_saved(&mut peer, build_batch(key, active(0, index))).await?;
+    }
+    for key in [&failed_key, &healthy_key] {
+        let info = client.describe_workload(app, key).await?;
+        assert_eq!(info.map(|info| info.input_tail.0 as usize), Some(3 * KEY_COUNT), "{key}");
+    }
+    Ok(())
+}
+
+/// A known issue: this client does not name itself, like kafkajs. The unavailable shard can hold
+/// another of its batches under the same sequences, so it must wait.
 #[tokio::test(flavor = "multi_thread")]
 #[should_panic(expected = "the earlier producer waits")]
 async fn an_earlier_producer_uses_the_available_shards() {
