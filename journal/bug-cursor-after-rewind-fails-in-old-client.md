@@ -27,4 +27,7 @@ previous epoch's. With 50 million outputs for each shard between restores, this 
 The simulator also repeated outputs with two shards, after more than 8 epochs. A position now names 32.
 `keeps_the_epochs_of_seven_restores_for_64_busy_shards` tests the encoding.
 
+A cursor file is part of no request line, so it now keeps every epoch, as the Rust client's `{:#}` does.
+`the_alternate_form_keeps_every_epoch_for_any_shard_count` tests that text.
+
 **Test.** `has_the_format_of_the_previous_release_after_a_rewind`.

@@ -216,8 +216,12 @@ fn compute_checksum(bytes: &[u8]) -> [u8; 4] {
     (xxh3_64(bytes) as u32).to_le_bytes()
 }
 
+/// The alternate form, `{:#}`, keeps every epoch, for a text that is not part of a request line.
 impl fmt::Display for Cursor {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        if formatter.alternate() {
+            return formatter.write_str(&self.encode_text(usize::MAX));
+        }
         let epoch_count = self.epochs.values().map(Vec::len).max().unwrap_or(0);
         let mut texts = (1..=epoch_count).rev().map(|count| self.encode_text(count));
         let text = texts.find(|text| text.len() <= MAX_TEXT_LENGTH);
@@ -361,6 +365,14 @@ mod tests {
     fn keeps_the_epochs_of_several_rewinds_for_many_shards() {
         let cursor = create_rewound_cursor(192, 3);
         assert!(cursor.to_string().parse() == Ok(cursor), "the text lost epochs");
+    }
+
+    #[test]
+    fn the_alternate_form_keeps_every_epoch_for_any_shard_count() {
+        for (shard_count, rewind_count) in [(1, 0), (24, 31), (192, 3), (4096, 31)] {
+            let cursor = create_rewound_cursor(shard_count, rewind_count);
+            assert!(format!("{cursor:#}").parse() == Ok(cursor), "shard_count={shard_count}");
+        }
     }
 
     /// Returns the bytes of the text without its checksum.

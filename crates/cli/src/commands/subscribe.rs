@@ -86,7 +86,7 @@ pub async fn run_command(arguments: Arguments) -> anyhow::Result<()> {
         printer.write_cursor(&cursor);
         if let Some(path) = &arguments.cursor_file {
             deliver_lines(&printer.take_lines())?;
-            files::replace_file(path, &format!("{cursor}\n"))?;
+            files::replace_file(path, &format!("{cursor:#}\n"))?;
         } else {
             printer.flush_lines()?;
         }
