@@ -19,7 +19,10 @@ use base64::prelude::*;
 use serde::de::IgnoredAny;
 use tailfold_protocol::{limits::MAX_RECORD_BYTES, text::strip_byte_order_mark};
 
-use self::{repeatable_file::RepeatableFile, wrapped_base64::WrapDetector};
+use self::{
+    repeatable_file::RepeatableFile,
+    wrapped_base64::{WrapDetector, can_be_wrapped},
+};
 
 /// Leaves room for a record of the maximum size in base64 or as an escaped JSON string.
 const MAX_LINE_BYTES: usize = 8 * MAX_RECORD_BYTES;
@@ -169,10 +172,12 @@ impl RecordReader {
         let may_block = self.get_size_bytes().is_none() && self.has_line_ending;
         let is_last_line = || !may_block && self.source.fill_buf().is_ok_and(<[u8]>::is_empty);
         let is_wrapped = self.wrap_detector.add_line(&self.line, is_last_line)
-            || (is_first_line && self.wrap_detector.scan_buffer(self.source.buffer()));
+            || (is_first_line
+                && (self.wrap_detector.scan_buffer(self.source.buffer())
+                    || can_be_wrapped(&self.line, self.source.buffer())));
         ensure!(
             !is_wrapped,
-            "the input is base64 that is wrapped at 76 or 64 columns; encode each record on one line (`base64 -w0`), \
+            "the input is base64 that is wrapped at 76 or 64 columns, or looks the same; encode each record on one line (`base64 -w0`), \
              or, if each line is a record, add a space to the end of the first line"
         );
         Ok(())
@@ -382,6 +387,11 @@ mod tests {
             &[57, 56],
             &[57, 57, 3, 57, 9],
             &[57, 43, 57, 43, 57, 43],
+            &[57, 43, 20],
+            &[9, 57, 9],
+            &[57, 57],
+            &[48, 5, 48],
+            &[48, 48, 47, 48],
         ] {
             for ending in ["\n", "\r\n"] {
                 let content = encode_lines(sizes).replace('\n', ending);
@@ -397,24 +407,26 @@ mod tests {
         assert!(read_all(content.trim_end().as_bytes(), RecordFormat::Base64).is_err());
     }
 
-    /// A known issue: the input equals three records of these sizes.
+    /// A known issue: the input equals two records of 48 bytes.
     #[test]
-    #[should_panic(expected = "the first value was split")]
-    fn refuses_a_value_of_two_lines_before_a_short_one() {
-        let result = read_all(encode_lines(&[57, 43, 20]).as_bytes(), RecordFormat::Base64);
-        assert!(result.is_err(), "the first value was split");
+    #[should_panic(expected = "the value was split")]
+    fn refuses_a_value_that_fills_its_lines_of_64_columns() {
+        let result = read_all(encode_lines(&[48, 48]).as_bytes(), RecordFormat::Base64);
+        assert!(result.is_err(), "the value was split");
     }
 
     #[test]
     fn accepts_base64_records_that_have_the_width_of_wrapped_lines() {
-        for sizes in
-            [&[48, 48, 48][..], &[48, 5, 48], &[48, 48, 47, 48], &[57, 57, 58], &[9, 57, 9]]
-        {
+        let beyond_buffer = [48; 20_000];
+        for sizes in [&[48, 48, 48][..], &beyond_buffer, &[48, 5, 49], &[57, 57, 58], &[9, 57]] {
             let records = read_all(encode_lines(sizes).as_bytes(), RecordFormat::Base64).unwrap();
             assert_eq!(records.iter().map(Vec::len).collect::<Vec<_>>(), sizes);
         }
-        let content = encode_lines(&[57, 57, 9]).replacen('\n', " \n", 1);
-        assert_eq!(read_all(content.as_bytes(), RecordFormat::Base64).unwrap().len(), 3);
+        for sizes in [&[57, 57, 9][..], &[48, 5, 48], &[48, 48, 47, 48], &[9, 57, 9]] {
+            let content = encode_lines(sizes).replacen('\n', " \n", 1);
+            let records = read_all(content.as_bytes(), RecordFormat::Base64).unwrap();
+            assert_eq!(records.iter().map(Vec::len).collect::<Vec<_>>(), sizes);
+        }
     }
 
     #[test]

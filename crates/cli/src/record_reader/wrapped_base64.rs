@@ -1,7 +1,26 @@
-//! Recognizes input that starts with one base64 value on several lines.
+//! Recognizes input whose start can have a base64 value on several lines.
 
 /// The line widths of `base64` and MIME, and of `openssl base64` and PEM.
 const WRAP_WIDTHS: [usize; 2] = [76, 64];
+/// Input that has only unpadded lines of this width is accepted, as records of a fixed 48 bytes.
+const FIXED_RECORD_WIDTH: usize = 64;
+
+/// Returns whether `first_line` and `buffer`, which follows it, can be wrapped values: the longest
+/// line has one of [`WRAP_WIDTHS`], and another line follows an unpadded one of that width.
+pub(super) fn can_be_wrapped(first_line: &[u8], buffer: &[u8]) -> bool {
+    let lines = buffer.split(|byte| *byte == b'\n').map(<[u8]>::trim_ascii_end);
+    let lines =
+        Vec::from_iter([first_line].into_iter().chain(lines.filter(|line| !line.is_empty())));
+    let width = lines.iter().map(|line| line.len()).max().unwrap_or(0);
+    let is_full = |line: &&[u8]| line.len() == width && !line.ends_with(b"=");
+    // The buffer can end inside a line.
+    let is_cut = buffer.last().is_some_and(|byte| !byte.is_ascii_whitespace());
+    let complete_lines = &lines[..lines.len() - usize::from(is_cut)];
+    WRAP_WIDTHS.contains(&width)
+        && !first_line.ends_with(b" ")
+        && lines[..lines.len() - 1].iter().any(is_full)
+        && !(width == FIXED_RECORD_WIDTH && complete_lines.iter().all(is_full))
+}
 
 /// The leading lines of the input, while all are unpadded and have one of [`WRAP_WIDTHS`].
 #[derive(Clone, Copy, Default)]
