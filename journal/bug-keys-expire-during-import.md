@@ -13,6 +13,8 @@ outlast the key lifetime.
 
 **Cost.** Up to three commits and lookups for each such batch.
 
-**What remains.** Keys can expire between that lookup and the append. Before format version 4 there is no such commit.
+**A second fix.** Keys could still expire between that lookup and the append, because a pipe and a run with `--wait` sent their saved
+records again. A record that a lookup finds is no longer sent, and its receipt comes from the lookup. With `--wait`, a file's saved
+records are looked up a second time instead of sent, so their receipts need no memory.
 
-**Test.** `saves_nothing_after_the_keys_expire_during_a_pipe`.
+**Tests.** `saves_nothing_after_the_keys_expire_during_a_pipe` and `saves_nothing_twice_if_the_keys_expire_after_their_lookup`.

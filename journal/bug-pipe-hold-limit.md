@@ -13,6 +13,10 @@ end of the resulting list of unrepeated records is looked up again.
 
 **Rejected.** Holding only new records, because those can exceed any limit too.
 
-**Cost.** Past the limit, a line with a changed workload key is saved before the run fails, as in release 0.3.
+**A second fix.** Past the limit, a line with a changed workload key was saved twice before the run failed. Held batches beyond
+128 MiB now move to an unnamed temporary file, and none is sent early.
 
-**Test.** `continues_a_pipe_whose_saved_records_are_further_apart_than_it_can_hold`. No test counts the listings.
+**Cost.** Such a pipe needs room in `TMPDIR`. One that never repeats a saved record saves nothing, however long it is.
+
+**Tests.** `continues_a_pipe_whose_saved_records_are_further_apart_than_it_can_hold` and
+`saves_no_changed_workload_key_of_a_pipe_that_exceeds_its_memory`. No test counts the listings.

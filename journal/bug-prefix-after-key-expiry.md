@@ -18,4 +18,7 @@ same first line now needs a new prefix each time.
 recognize an earlier one, one from before version 4, or one with another first line. `remembers_an_import_after_many_later_ones` is
 the expected failure.
 
+A bounded state cannot tell all earlier imports from new ones, so a larger or denser table only moves that limit. Without the first
+line in the hash, an edited file and an unrelated one under a reused prefix would both be refused, and release 0.3 accepts the second.
+
 **Test.** `saves_nothing_after_all_keys_have_expired`.

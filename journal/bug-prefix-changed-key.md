@@ -14,7 +14,7 @@ interrupted run leaves the same pattern. The cost is one listing of the applicat
 without any saved record is not checked.
 
 A pipe was checked only at its end, when its line was saved. Once it has both saved and new records, it now holds its batches
-until every saved record has appeared, and prints a note. It fails at its end, and [holds at most 128 MiB](bug-pipe-hold-limit.md). The new records of batches before its
+until every saved record has appeared, and prints a note. It fails at its end, and [holds any amount](bug-pipe-hold-limit.md). The new records of batches before its
 first saved one are still sent, because nothing distinguishes them from a new import.
 
 **Tests.** `saves_nothing_after_a_changed_workload_key` and `a_pipe_saves_its_new_records_once_it_has_repeated_the_saved_ones`.

@@ -114,6 +114,15 @@ impl RecordBatch {
         self.size_bytes
     }
 
+    /// Returns the records in the order of [`Self::push`].
+    pub fn list_records(&self) -> Vec<AppendRecord<'_>> {
+        let parts = self.parts.iter();
+        let records = parts.flat_map(|part| part.indexes.iter().zip(part.records.iter().flatten()));
+        let mut records = Vec::from_iter(records);
+        records.sort_unstable_by_key(|(index, _)| **index);
+        records.into_iter().map(|(_, record)| record).collect()
+    }
+
     /// Returns whether each record has an idempotency key.
     pub fn get_idempotency_key_flags(&self) -> &[bool] {
         &self.has_idempotency_key

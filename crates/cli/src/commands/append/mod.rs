@@ -4,6 +4,7 @@
 //! channels connect the three, so memory does not depend on the number of records.
 
 pub(super) mod fields;
+mod held_batches;
 mod interrupt;
 mod key_range;
 mod prefix;
@@ -117,10 +118,17 @@ pub async fn run_command(arguments: Arguments) -> anyhow::Result<()> {
     let (pending_sender, mut pending_batches) = mpsc::channel(MAX_PENDING_BATCH_COUNT);
     let collect_results = async {
         let mut summary = Summary::default();
-        while let Some(Batch { records, line_numbers, keys, skipped, end_position_bytes }) =
-            pending_batches.recv().await
+        while let Some(Batch {
+            records,
+            earlier_receipts,
+            line_numbers,
+            keys,
+            skipped,
+            end_position_bytes,
+        }) = pending_batches.recv().await
         {
             let results = PendingBatch::wait_for_results(records).await;
+            let results = merge_results(results, earlier_receipts);
             if let (Some(waiter), Ok(())) = (&mut waiter, &wait_result) {
                 wait_result = tokio::select! {
                     biased;
@@ -179,17 +187,40 @@ async fn submit_batches(
         };
         // Ctrl-C also ends the writer of a pipe, possibly inside a record.
         let batch = batch.filter(|_| !interrupt.is_raised());
-        let Some(Batch { records, line_numbers, keys, skipped, end_position_bytes }) = batch else {
+        let Some(Batch {
+            records,
+            earlier_receipts,
+            line_numbers,
+            keys,
+            skipped,
+            end_position_bytes,
+        }) = batch
+        else {
             break;
         };
         slot.send(Batch {
             records: producer.submit_batch(records).await,
+            earlier_receipts,
             line_numbers,
             keys,
             skipped,
             end_position_bytes,
         });
     }
+}
+
+/// Inserts each of `earlier_receipts` at its index.
+fn merge_results(
+    results: Vec<Result<Receipt, AppendError>>,
+    earlier_receipts: Vec<(usize, Receipt)>,
+) -> Vec<Result<Receipt, AppendError>> {
+    let (mut merged, mut results) = (Vec::new(), results.into_iter());
+    for (index, receipt) in earlier_receipts {
+        merged.extend(results.by_ref().take(index - merged.len()));
+        merged.push(Ok(receipt));
+    }
+    merged.extend(results);
+    merged
 }
 
 impl Summary {

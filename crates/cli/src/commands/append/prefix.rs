@@ -3,6 +3,7 @@
 //! Records are numbered within their workload. An inserted line shifts the later numbers, so the
 //! workload's last records get unused keys and would be saved twice. A record is therefore sent
 //! only after a lookup has shown that the records of earlier runs are a prefix of its workload's.
+//! The records of earlier runs are never sent, because their keys can expire on the way.
 //! A concurrent run can pass that lookup too, so the shard also stops a run at its first conflict.
 //! A line whose workload key was changed can leave only a saved record that the input lacks, in any
 //! workload, so a run that continues an earlier one searches the application for those.
@@ -29,6 +30,8 @@ const FULL_LOOKUP_BYTES: usize = 1 << 20;
 const SEARCHED_WORKLOADS_PER_LOOKUP: usize = 2048;
 /// The search for keys past a workload's last record covers a distance of 2 to this power.
 const MAX_SEARCH_EXPONENT: u32 = 20;
+const EXPIRY_MESSAGE: &str = "an earlier run had this --idempotency-prefix, and its keys have expired; \
+    compare the input with `tailfold read --inputs`, and append the missing lines with another prefix";
 
 struct Workload {
     key: Arc<str>,
@@ -98,6 +101,8 @@ pub(super) struct PrefixKeys {
     /// False if the receipt of every record is needed.
     skips_saved_records: bool,
     skipped: SkippedRecords,
+    /// The line number and the receipt of each saved record that the latest lookups have found.
+    found_records: Vec<(u64, Receipt)>,
     /// Set by the first record that gets a key.
     import: Option<ImportRef>,
     /// Of the prefix and those records.
@@ -144,6 +149,7 @@ impl PrefixKeys {
             is_checked: false,
             skips_saved_records,
             skipped: SkippedRecords::default(),
+            found_records: Vec::new(),
             import: None,
             input_hash: 0,
             is_import_recorded: false,
@@ -161,13 +167,12 @@ impl PrefixKeys {
     ) -> Option<&'a [u8]> {
         let workload_index =
             record.idempotency_key.is_empty().then(|| self.find_or_add_workload(record.key));
+        let mut is_saved = false;
         let idempotency_key = workload_index.map_or(Some(record.idempotency_key), |index| {
             let workload = &mut self.workloads[index];
             workload.record_count += 1;
-            if self.is_checked
-                && self.skips_saved_records
-                && workload.record_count <= workload.saved_count
-            {
+            is_saved = self.is_checked && workload.record_count <= workload.saved_count;
+            if is_saved && self.skips_saved_records {
                 self.skipped.record_count += 1;
                 self.skipped.last_record = Some((line_number, workload.last_receipt));
                 return None;
@@ -175,9 +180,9 @@ impl PrefixKeys {
             let number = workload.base_number + workload.record_count;
             Some(format_key(&mut self.idempotency_key, &self.prefix, number))
         })?;
-        if !self.is_checked {
+        if !self.is_checked || is_saved {
             let payload_hash = hash_payload(record.data);
-            if workload_index.is_some() {
+            if workload_index.is_some() && !self.is_checked {
                 let fields = (self.input_hash, &self.prefix, record.key, payload_hash);
                 self.input_hash = hash_payload(&encode_value(&fields));
                 let (app, id) = (self.app, self.input_hash);
@@ -197,6 +202,11 @@ impl PrefixKeys {
     /// Returns the records that were skipped since the last call.
     pub(super) fn take_skipped_records(&mut self) -> SkippedRecords {
         std::mem::take(&mut self.skipped)
+    }
+
+    /// Returns the saved records that the last call of [`Self::check_queued_records`] has found.
+    pub(super) fn take_found_records(&mut self) -> Vec<(u64, Receipt)> {
+        std::mem::take(&mut self.found_records)
     }
 
     fn find_or_add_workload(&mut self, key: &str) -> usize {
@@ -223,13 +233,20 @@ impl PrefixKeys {
     /// Fails if a queued record differs from an earlier run's. Blocks.
     pub(super) fn check_queued_records(&mut self) -> anyhow::Result<()> {
         let statuses = self.run_queries()?;
+        self.found_records.clear();
         for (QueuedRecord { line_number, workload_index }, status) in
             self.queued_records.drain(..).zip(statuses)
         {
-            if let Some(index) = workload_index {
+            if self.is_checked {
+                ensure!(matches!(status, KeyStatus::Used { .. }), EXPIRY_MESSAGE);
+            } else if let Some(index) = workload_index {
                 let workload = &mut self.workloads[index];
                 workload.record_status(status)?;
                 self.has_repeated_record |= workload.unused_at.is_none();
+            }
+            if let KeyStatus::Used { offset, timestamp, .. } = status {
+                let receipt = Receipt { offset, timestamp, is_duplicate: true };
+                self.found_records.push((line_number, receipt));
             }
             if let KeyStatus::Used { offset, has_same_payload: false, .. } = status {
                 bail!(
@@ -292,7 +309,7 @@ impl PrefixKeys {
     /// and it lacks a record of an earlier run. Blocks.
     pub(super) fn begin_file(&self, has_several_workloads: bool) -> anyhow::Result<()> {
         let Some(import) = self.import.as_ref().filter(|_| self.has_new_records()) else {
-            return if self.skips_saved_records { Ok(()) } else { self.check_first_saved_key() };
+            return Ok(());
         };
         let file_hash = Some(self.input_hash);
         // An unchanged file has passed the search before.
@@ -334,7 +351,7 @@ impl PrefixKeys {
     }
 
     /// Fails if the first key that this run found in use has expired since. The keys of later records
-    /// can then have expired too, so that they look new, or are saved again when they are sent.
+    /// can then have expired too, so that they look new.
     fn check_first_saved_key(&self) -> anyhow::Result<()> {
         let saved = self.workloads.iter().find(|workload| workload.saved_count > 0);
         let Some((Workload { key, base_number, .. }, import)) = saved.zip(self.import.as_ref())
@@ -348,8 +365,7 @@ impl PrefixKeys {
         queries.push(&KeyQuery { app: self.app, key, idempotency_key, payload_hash: 0 });
         ensure!(
             matches!(block_on(self.client.find_keys(&queries))?[..], [KeyStatus::Used { .. }]),
-            "an earlier run had this --idempotency-prefix, and its keys have expired; compare the \
-             input with `tailfold read --inputs`, and append the missing lines with another prefix"
+            EXPIRY_MESSAGE
         );
         Ok(())
     }
@@ -445,9 +461,11 @@ impl PrefixKeys {
         Ok(records.collect())
     }
 
-    /// Starts another pass over the same input. With `is_checked`, that pass queues no lookups.
+    /// Starts another pass over the same input. With `is_checked`, that pass looks up only the saved
+    /// records that it does not skip.
     pub(super) fn restart_numbering(&mut self, is_checked: bool) {
         (self.is_checked, self.input_hash) = (is_checked, 0);
+        self.found_records.clear();
         for workload in &mut self.workloads {
             (workload.record_count, workload.unused_at) = (0, None);
             if !is_checked {

@@ -1,7 +1,7 @@
 //! Turns the input of `tailfold append` into batches of keyed records.
 
-use anyhow::{Context, anyhow, bail, ensure};
-use tailfold_client::{Client, RecordBatch};
+use anyhow::{Context, anyhow, ensure};
+use tailfold_client::{Client, Receipt, RecordBatch};
 use tailfold_gateway::lines::LineDecoder;
 use tailfold_protocol::{AppId, Error, records::AppendRecord};
 use tokio::sync::mpsc;
@@ -9,6 +9,7 @@ use tokio::sync::mpsc;
 use super::{
     Arguments,
     fields::{check_key_whitespace, select_fields},
+    held_batches::HeldBatches,
     key_range::KeyRange,
     prefix::{PrefixKeys, SkippedRecords},
     wait::check_permission,
@@ -20,17 +21,38 @@ use crate::{
 };
 
 const FULL_BATCH_BYTES: usize = 1 << 20;
-/// A pipe that exceeds this is sent, and fails at its end if it has not repeated a saved record.
-/// Concatenated files can have any distance between their saved records.
-const MAX_HELD_BYTES: usize = 128 << 20;
 
 pub(super) struct Batch<Records = RecordBatch> {
     pub records: Records,
+    /// The records that earlier runs saved and that `records` lacks, by index in `line_numbers`.
+    pub earlier_receipts: Vec<(usize, Receipt)>,
     pub line_numbers: Vec<u64>,
     /// With `--wait`, the workload key of each record.
     pub keys: Vec<String>,
     pub skipped: SkippedRecords,
     pub end_position_bytes: u64,
+}
+
+impl Batch {
+    /// Moves the records with the line numbers of `found_records` to `earlier_receipts`.
+    fn remove_saved_records(
+        &mut self,
+        client: &Client,
+        found_records: Vec<(u64, Receipt)>,
+    ) -> Result<(), Error> {
+        if found_records.is_empty() {
+            return Ok(());
+        }
+        let all_records = std::mem::replace(&mut self.records, client.create_batch());
+        let mut found_records = found_records.into_iter().peekable();
+        for (index, record) in all_records.list_records().iter().enumerate() {
+            match found_records.next_if(|(line, _)| *line == self.line_numbers[index]) {
+                Some((_, receipt)) => self.earlier_receipts.push((index, receipt)),
+                None => self.records.push(record)?,
+            }
+        }
+        Ok(())
+    }
 }
 
 pub(super) struct RecordSource {
@@ -112,8 +134,7 @@ impl RecordSource {
     ) -> anyhow::Result<()> {
         let is_waiting = self.parser.arguments.wait.is_some();
         let mut needs_permission_check = is_waiting;
-        let (mut held_batches, mut held_bytes, mut first_unsent_line) = (Vec::new(), 0, None);
-        let (mut unrepeated_message, mut is_past_hold_limit) = (None, false);
+        let (mut held_batches, mut first_unsent_line) = (HeldBatches::default(), None);
         loop {
             let (mut records, mut line_numbers) = (client.create_batch(), Vec::new());
             let mut keys = Vec::new();
@@ -138,31 +159,9 @@ impl RecordSource {
                 }
             };
             first_unsent_line = first_unsent_line.or(line_numbers.first().copied());
-            held_bytes += records.get_size_bytes();
-            is_past_hold_limit |= held_bytes >= MAX_HELD_BYTES;
-            let mut is_held = false;
-            if let Some(line) = first_unsent_line {
-                let describe_outcome = || format!("nothing from line {line} on is saved");
-                unrepeated_message =
-                    self.check_prefix_keys(is_past_hold_limit).with_context(describe_outcome)?;
-                if let Some(message) = unrepeated_message.as_ref().filter(|_| !is_past_hold_limit) {
-                    match result {
-                        Ok(true) => is_held = true,
-                        Ok(false) => return Err(anyhow!("{message}").context(describe_outcome())),
-                        Err(error) => return Err(error.context(describe_outcome())),
-                    }
-                }
-                if is_held && held_batches.is_empty() {
-                    print_note(&format!(
-                        "The records from line {line} on wait until the input has repeated all that earlier runs \
-                         saved with this --idempotency-prefix."
-                    ));
-                }
-            }
-            let result = result
-                .map_err(|error| anyhow!("{error:#}; this line and all later ones are not saved"));
-            let batch = Batch {
+            let mut batch = Batch {
                 records,
+                earlier_receipts: Vec::new(),
                 line_numbers,
                 keys,
                 skipped: self
@@ -173,27 +172,49 @@ impl RecordSource {
                     .unwrap_or_default(),
                 end_position_bytes: self.reader.get_position_bytes(),
             };
-            held_batches.push(batch);
-            if is_held {
-                continue;
+            if let Some(line) = first_unsent_line {
+                let describe_outcome = || format!("nothing from line {line} on is saved");
+                let unrepeated_message =
+                    self.check_prefix_keys(client, &mut batch).with_context(describe_outcome)?;
+                if let Some(message) = unrepeated_message {
+                    if !result.with_context(describe_outcome)? {
+                        return Err(anyhow!("{message}").context(describe_outcome()));
+                    }
+                    if held_batches.is_empty() {
+                        print_note(&format!(
+                            "The records from line {line} on wait until the input has repeated all that earlier runs \
+                             saved with this --idempotency-prefix."
+                        ));
+                    }
+                    held_batches.push_batch(batch).with_context(describe_outcome)?;
+                    continue;
+                }
             }
-            (held_bytes, first_unsent_line) = (0, None);
-            if held_batches.drain(..).any(|batch| sender.blocking_send(batch).is_err()) {
+            first_unsent_line = None;
+            for batch in std::mem::take(&mut held_batches).into_batches(client).chain([Ok(batch)]) {
+                if sender.blocking_send(batch?).is_err() {
+                    return Ok(());
+                }
+            }
+            let describe_error =
+                |error| anyhow!("{error:#}; this line and all later ones are not saved");
+            if !result.map_err(describe_error)? {
                 return Ok(());
-            }
-            if !result? {
-                let Some(message) = unrepeated_message else { return Ok(()) };
-                bail!("all lines are saved, but {message}");
             }
         }
     }
 
-    /// Checks the records that were read since the last call. Returns an error message while a pipe
-    /// has yet to repeat a saved record. They are then sent only if `is_past_hold_limit`.
-    fn check_prefix_keys(&mut self, is_past_hold_limit: bool) -> anyhow::Result<Option<String>> {
+    /// Checks `batch`, and removes its saved records. Returns an error message while a pipe has yet to
+    /// repeat a saved record.
+    fn check_prefix_keys(
+        &mut self,
+        client: &Client,
+        batch: &mut Batch,
+    ) -> anyhow::Result<Option<String>> {
         let is_pipe = self.get_size_bytes().is_none();
         let Some(keys) = &mut self.parser.prefix_keys else { return Ok(None) };
         keys.check_numbering(false)?;
+        batch.remove_saved_records(client, keys.take_found_records())?;
         if !is_pipe {
             return Ok(None);
         }
@@ -201,7 +222,7 @@ impl RecordSource {
             Some(_) => None,
             None => keys.find_unrepeated_record()?,
         };
-        if message.is_none() || is_past_hold_limit {
+        if message.is_none() {
             keys.begin_pipe()?;
         }
         Ok(message)

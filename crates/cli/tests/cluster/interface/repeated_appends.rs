@@ -314,5 +314,39 @@ async fn continues_a_pipe_whose_saved_records_are_further_apart_than_it_can_hold
     let content = format_lines("xa xd") + &large_lines;
     let reply = fixture.run_command(COMMAND, &content).await;
     assert_eq!(reply.status, 1);
-    assert!(reply.stderr.contains("all lines are saved, but the input lacks"), "{}", reply.stderr);
+    assert!(reply.stderr.contains("on is saved: the input lacks"), "{}", reply.stderr);
+}
+
+#[tokio::test]
+async fn saves_no_changed_workload_key_of_a_pipe_that_exceeds_its_memory() {
+    let fixture = Fixture::start().await;
+    append_file(&fixture, "xa yb").await.get_text();
+    let large_lines = format_lines(&format!("w{}", "c".repeat(1_000_000))).repeat(140);
+    let reply = fixture.run_command(COMMAND, &(format_lines("xa zb") + &large_lines)).await;
+    assert_eq!(read_inputs(&fixture).await, ["a", "b", ""]);
+    assert_eq!(reply.status, 1);
+    assert!(reply.stderr.contains("on is saved: the input lacks"), "{}", reply.stderr);
+}
+
+#[tokio::test]
+async fn saves_nothing_twice_if_the_keys_expire_after_their_lookup() {
+    const RECORD_COUNT: usize = 40;
+    let fixture = Fixture::start().await;
+    let large_lines = format_lines(&format!("w{}", "c".repeat(600_000))).repeat(RECORD_COUNT);
+    append_content(&fixture, &large_lines).await.get_text();
+    // The run waits for the outputs of its first record, and meanwhile sends only a few batches.
+    fixture.run_checked("pause echo x").await;
+    fixture.write_file("records.jsonl", format_lines("xa") + &large_lines);
+    let expire_and_resume = async {
+        wait_until("the run has passed its check", async || read_inputs(&fixture).await[0] == "a")
+            .await
+            .unwrap();
+        expire_keys(&fixture, "w").await;
+        fixture.run_checked("resume echo x").await;
+    };
+    let arguments = format!("{COMMAND} --file records.jsonl --wait=5m");
+    let (reply, ()) = tokio::join!(fixture.run_command(&arguments, ""), expire_and_resume);
+    let inputs = fixture.run_command("read echo w --inputs", "").await;
+    assert_eq!(inputs.get_text().lines().filter(|line| line.len() > 1).count(), RECORD_COUNT);
+    assert!(reply.stderr.contains("its keys have expired"), "{}", reply.stderr);
 }
