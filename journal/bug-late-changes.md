@@ -48,9 +48,12 @@ A model's independent test of this fix found two gaps.
 
 **What remains.** A request that is delayed before it reaches a gateway, and of which no attempt has succeeded, looks like
 a new one. The cluster cannot fix that: a `resume` that a proxy holds past a `pause`, and one that is sent after that
-`pause`, arrive as the same bytes in the same order, and the second must succeed. Only a new precondition from each HTTP
-caller would separate them. The caller has seen an unknown outcome, and settles it by repeating the request with the same
-key. `a_request_that_a_proxy_delays_ends_no_later_pause` is the expected failure.
+`pause`, arrive as the same bytes in the same order, and the second must succeed. Only a precondition from the caller
+separates them, so `GET /v1/apps` now has each application's `revision`, and the header `Expected-Revision` becomes the change's
+expected state. The Python client reads it before each attempt, which costs one request. A conflict is retriable, because a call that
+still runs overlaps the other change. `test_an_abandoned_attempt_undoes_no_later_change` and
+`a_delayed_request_with_a_revision_ends_no_later_pause` test it. For a request without the header,
+`a_request_that_a_proxy_delays_ends_no_later_pause` is the expected failure.
 
 After an attempt of a redrive or a dismissal that stopped halfway, the retry acts on the faults that are open by then. That
 is correct for a call that has not returned, but the retry counted only those, because a workload that the first attempt

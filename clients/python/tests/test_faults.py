@@ -188,6 +188,8 @@ def test_a_late_attempt_of_resume_does_not_end_a_later_pause(
 ) -> None:
     client.append(app, "a", b"x")
     with Client(proxy.url, cluster["token"]) as proxied_client:
+        # The proxy must record only the change.
+        proxied_client._fetch_revision_header = client._fetch_revision_header
         proxied_client.resume(app)
     client.pause(app)
     with socket.create_connection(("127.0.0.1", proxy.upstream_port)) as connection:
@@ -223,6 +225,7 @@ def test_retries_a_release_once_when_its_response_is_lost(
         with Client(proxy.url, cluster["token"]) as proxied_client:
             # The lost responses must be those of the release.
             proxied_client._fetch_expected_header = client._fetch_expected_header
+            proxied_client._fetch_revision_header = client._fetch_revision_header
             assert send_change(proxied_client, app) == expected_id
     assert [client.rollback(app, idempotency_key="k") for _ in range(2)] == [6, 6]
 
@@ -232,6 +235,11 @@ def test_an_older_gateway_receives_no_retry_of_a_rollback(is_first_outcome_unkno
     paths = []
 
     class Handler(http.server.BaseHTTPRequestHandler):
+        def do_GET(self) -> None:
+            self.send_response_only(200)
+            self.end_headers()
+            self.wfile.write(b'[{"name": "app", "deployment": 2}]')
+
         def do_POST(self) -> None:
             paths.append(self.path)
             if is_first_outcome_unknown and len(paths) == 1:

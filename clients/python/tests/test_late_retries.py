@@ -57,6 +57,37 @@ def test_a_retried_release_undoes_no_later_one(
     assert deployments[-1]["canary"]
 
 
+@pytest.mark.parametrize("method", ["deploy", "promote", "rollback", "pause", "resume", "skip"])
+def test_an_abandoned_attempt_undoes_no_later_change(
+    client: Client, app: str, monkeypatch: pytest.MonkeyPatch, method: str
+) -> None:
+    client.deploy(app, MODULE, gas_per_input=10**7, canary_key="a")
+    client.append(app, "a", b"x")
+    send_request = client._transport.send_request
+    delayed_requests: list[Callable[[], bytes]] = []
+
+    def delay_change(verb: str, *arguments: object, **options: object) -> bytes:
+        if verb == "GET":
+            return send_request(verb, *arguments, **options)
+        delayed_requests.append(lambda: send_request(verb, *arguments, **options))
+        raise TimeoutError("the caller has given up")
+
+    send_change = {
+        "deploy": lambda: client.deploy(app, MODULE),
+        "skip": lambda: client.resume(app, skip_input=True),
+    }.get(method, lambda: getattr(client, method)(app))
+    monkeypatch.setattr(client._transport, "send_request", delay_change)
+    with pytest.raises(TimeoutError):
+        send_change()
+    monkeypatch.undo()
+    client.deploy(app, MODULE, gas_per_input=10**8, canary_key="b")
+    (client.resume if method == "pause" else client.pause)(app)
+    with pytest.raises(TailfoldError, match="had no effect"):
+        delayed_requests[0]()
+    assert len(json.loads(client._send_request("GET", f"/v1/apps/{app}/deployments"))) == 3
+    assert (client.get_pause(app, "a") is None) == (method == "pause")
+
+
 @pytest.fixture
 def short_key_lifetime(client: Client) -> Iterator[None]:
     def set_lifetime(lifetime: str) -> None:

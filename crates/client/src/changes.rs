@@ -51,13 +51,17 @@ impl ChangeContext {
                 "the release began at deployment {id}, which is no longer the latest one; nothing \
                  was released, so repeat the command if it is still needed"
             )),
-            None => Error::Unavailable(
-                "the request had no effect, because it was delayed and could have undone a later \
-                 change of the application; send it again if it is still needed"
-                    .into(),
-            ),
+            None => build_delay_error(),
         }
     }
+}
+
+fn build_delay_error() -> Error {
+    Error::Unavailable(
+        "the request had no effect, because it was delayed and could have undone a later change of \
+         the application; send it again if it is still needed"
+            .into(),
+    )
 }
 
 pub(crate) fn get_latest_id(map: &ClusterMap, app_name: &str) -> DeploymentId {
@@ -70,6 +74,12 @@ impl Client {
     /// succeeds without another effect, for at least the lifetime of idempotency keys.
     pub fn with_idempotency_key(&self, key: &[u8]) -> Self {
         Self { idempotency_key: Some(key.into()), ..self.clone() }
+    }
+
+    /// Returns a handle whose release, pause, resumption or skip fails with [`Error::Unavailable`] if
+    /// a conflicting one has followed `state`, which the caller of a gateway has read.
+    pub fn with_expected_state(&self, state: ExpectedState) -> Self {
+        Self { expected_state: Some(state), ..self.clone() }
     }
 
     /// Applies `change` once and returns the map after it. `actor` is the name of the token that a
@@ -137,10 +147,15 @@ impl Client {
         {
             sent_change.remove_implied_allowance(self.fetch_cluster_map().await?.active_version);
         }
+        // Of the checked deployment and the caller's, the earlier one must be the latest.
+        let caller_state = self.expected_state.filter(|state| {
+            context.checked_deployment.is_none_or(|id| state.deployment < id)
+                && !matches!(change, Change::CompleteRedrive { .. })
+        });
         loop {
-            let expected = ExpectedState::from_map(&map, change).map(|state| ExpectedState {
-                deployment: context.checked_deployment.unwrap_or(state.deployment),
-                ..state
+            let expected = ExpectedState::from_map(&map, change).map(|state| {
+                let deployment = context.checked_deployment.unwrap_or(state.deployment);
+                caller_state.unwrap_or(ExpectedState { deployment, ..state })
             });
             let (actor, copy) = (context.actor.clone(), Box::new(sent_change.clone()));
             let request = MetadataRequest::Change { change_id, actor, change: copy, expected };
@@ -148,6 +163,9 @@ impl Client {
                 MetadataResponse::ClusterMap(current) => current,
                 response => return expect_variant!(response, MetadataResponse::Changed),
             };
+            if caller_state.is_some() {
+                return Err(build_delay_error());
+            }
             if context.checked_deployment.is_some() || !self.is_within_retry_window(context) {
                 return Err(context.build_conflict_error());
             }

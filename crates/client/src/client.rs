@@ -12,6 +12,7 @@ use tailfold_protocol::{
     limits::MAX_APPEND_BATCH_BYTES,
     memory::MemoryBudget,
     message::{Request, Response},
+    metadata::ExpectedState,
     metadata::{MetadataRequest, MetadataResponse},
     shard::{ShardRequest, ShardResponse},
 };
@@ -33,6 +34,7 @@ pub struct Client {
     pub(crate) shared: Arc<Shared>,
     pub(crate) retry_policy: RetryPolicy,
     pub(crate) idempotency_key: Option<Arc<[u8]>>,
+    pub(crate) expected_state: Option<ExpectedState>,
 }
 
 pub(crate) struct Shared {
@@ -106,7 +108,12 @@ impl Client {
             layout,
             map_cache,
         };
-        Ok(Self { shared: Arc::new(shared), retry_policy: timeout.into(), idempotency_key: None })
+        Ok(Self {
+            shared: Arc::new(shared),
+            retry_policy: timeout.into(),
+            idempotency_key: None,
+            expected_state: None,
+        })
     }
 
     /// Returns a client without threads or files. The caller drives the state machine, and polls it
@@ -134,7 +141,15 @@ impl Client {
             layout,
             map_cache,
         };
-        (Self { shared: Arc::new(shared), retry_policy, idempotency_key: None }, core)
+        (
+            Self {
+                shared: Arc::new(shared),
+                retry_policy,
+                idempotency_key: None,
+                expected_state: None,
+            },
+            core,
+        )
     }
 
     /// Returns a handle whose reads and administrative requests use `timeout`. Appends and

@@ -10,12 +10,13 @@ use std::{
 
 use axum::{
     extract::FromRequestParts,
-    http::{HeaderMap, request::Parts},
+    http::{HeaderMap, HeaderValue, request::Parts},
 };
 use tailfold_client::{Client, core::DEFAULT_TIMEOUT};
 use tailfold_protocol::{
-    AppId, Error, Timestamp,
+    AppId, DeploymentId, DirectiveId, Error, Timestamp,
     limits::MAX_IDEMPOTENCY_KEY_BYTES,
+    metadata::ExpectedState,
     quoted_string::{add_quotes, remove_quotes},
     records::{KeyQuery, KeyQueryBatch, KeyStatus},
     text::parse_duration,
@@ -66,7 +67,21 @@ pub(crate) fn check_retry_age(client: &Client, headers: &HeaderMap) -> Result<()
 }
 
 /// The identity of an administrative request: its `Idempotency-Key`, if any, and its query string.
-pub(crate) struct ChangeKey(Option<Vec<u8>>);
+/// The second field is its `Expected-Revision`.
+pub(crate) struct ChangeKey(Option<Vec<u8>>, Option<ExpectedState>);
+
+/// Parses the `revision` of an [`crate::status::ApplicationReport`].
+fn parse_revision(value: &HeaderValue) -> Result<ExpectedState, ApiError> {
+    let parse_ids = |(deployment, directive): (&str, &str)| {
+        let deployment = DeploymentId(deployment.parse().ok()?);
+        Some(ExpectedState { deployment, directive: DirectiveId(directive.parse().ok()?) })
+    };
+    value.to_str().ok().and_then(|text| parse_ids(text.split_once('.')?)).ok_or_else(|| {
+        ApiError::new_invalid(format!(
+            "Expected-Revision={value:?} is not the revision of an application in GET /v1/apps"
+        ))
+    })
+}
 
 impl<S: Send + Sync> FromRequestParts<S> for ChangeKey {
     type Rejection = ApiError;
@@ -74,13 +89,16 @@ impl<S: Send + Sync> FromRequestParts<S> for ChangeKey {
     async fn from_request_parts(parts: &mut Parts, _: &S) -> Result<Self, ApiError> {
         let query = parts.uri.query().unwrap_or_default().as_bytes();
         let key = IdempotencyKey::from_headers(&parts.headers)?;
-        Ok(Self(key.map(|key| [query, &key.unquoted].join(&b' '))))
+        let revision = parts.headers.get("expected-revision").map(parse_revision).transpose()?;
+        Ok(Self(key.map(|key| [query, &key.unquoted].join(&b' ')), revision))
     }
 }
 
 impl ChangeKey {
     /// Returns a handle of `client` whose change has this identity.
     pub(crate) fn bind_client(&self, client: &Client) -> Client {
+        let client =
+            self.1.map_or_else(|| client.clone(), |state| client.with_expected_state(state));
         self.0.as_ref().map_or_else(|| client.clone(), |key| client.with_idempotency_key(key))
     }
 

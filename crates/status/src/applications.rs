@@ -25,6 +25,8 @@ pub struct ApplicationReport {
     pub name: String,
     /// The latest deployment.
     pub deployment: u32,
+    /// Changes with each release, pause, resumption and skip. The header `Expected-Revision` takes it.
+    pub revision: String,
     /// Present in a cluster report.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub health: Option<ApplicationHealth>,
@@ -130,6 +132,7 @@ pub fn list_application_reports(map: &ClusterMap) -> Vec<ApplicationReport> {
         .map(|app| ApplicationReport {
             name: app.name.clone(),
             deployment: app.latest_deployment.0,
+            revision: format!("{}.{}", app.latest_deployment.0, app.latest_directive.0),
             health: None,
         })
         .collect()

@@ -145,7 +145,9 @@ class Client:
             query["send_to"] = (send_to if isinstance(send_to, str) else ",".join(send_to)) or app
         path = _build_path(app, None, "", canary=canary_percent, canary_key=canary_key, **query)
         retry_headers, headers = self._fetch_expected_header(app), _build_key_header()
-        response = self._send_request("PUT", path, module, _SCAN_TIMEOUT_S, headers, retry_headers)
+        response = self._send_request(
+            "PUT", path, module, _SCAN_TIMEOUT_S, headers, retry_headers, changed_app=app
+        )
         return int(json.loads(response)["deployment"])
 
     def promote(
@@ -154,7 +156,8 @@ class Client:
         """Deploys the canary to every workload, after a dry run. Returns the deployment id."""
         query = _build_allowances(allow_state_change, allow_new_traps)
         path = _build_path(app, None, "/promote", **query)
-        response = self._post_once(path, _SCAN_TIMEOUT_S, None, self._fetch_expected_header(app))
+        retry_headers = self._fetch_expected_header(app)
+        response = self._post_once(app, path, _SCAN_TIMEOUT_S, None, retry_headers)
         return int(json.loads(response)["deployment"])
 
     def rollback(
@@ -166,13 +169,13 @@ class Client:
         goes one deployment further back, unless it repeats the `idempotency_key` of an earlier one.
         """
         path = _build_path(app, None, "/rollback", allow_state_change=allow_state_change or None)
-        report = json.loads(self._post_once(path, _SCAN_TIMEOUT_S, idempotency_key))
+        report = json.loads(self._post_once(app, path, _SCAN_TIMEOUT_S, idempotency_key))
         return Rollback(report["deployment"], report.get("forecast"))
 
     def pause(self, app: str, key: str | None = None) -> None:
         """Stops processing the workload `key`, or all of `app`. Inputs are still saved."""
         path = _build_path(app, None, "/pause", key=key)
-        self._send_request("POST", path, headers=_build_key_header())
+        self._send_request("POST", path, headers=_build_key_header(), changed_app=app)
 
     def resume(
         self,
@@ -189,9 +192,10 @@ class Client:
         """
         path = _build_path(app, None, "/resume", key=key, skip_input=skip_input)
         if skip_input:
-            self._post_once(path, None, idempotency_key)
+            self._post_once(app, path, None, idempotency_key)
         else:
-            self._send_request("POST", path, headers=_build_key_header(idempotency_key))
+            headers = _build_key_header(idempotency_key)
+            self._send_request("POST", path, headers=headers, changed_app=app)
 
     def resume_cluster(self) -> None:
         """Ends the pause in which a restored cluster starts. Other pauses remain.
@@ -393,8 +397,23 @@ class Client:
             deployments = []
         return {"Expected-Deployment": str(deployments[-1]["id"] if deployments else 0)}
 
+    def _fetch_revision_header(self, app: str, backoff: Backoff) -> dict[str, str]:
+        """Returns the header with which one attempt of a change has no effect after a later change,
+        however long it is delayed. An older gateway reports no revision."""
+        while True:
+            try:
+                reports = json.loads(self._transport.send_request("GET", "/v1/apps"))
+                break
+            except TailfoldError as error:
+                if not backoff.wait_for_retry(error):
+                    raise
+        revisions = (report.get("revision") for report in reports if report["name"] == app)
+        revision = next(revisions, "0.0")
+        return {"Expected-Revision": revision} if revision else {}
+
     def _post_once(
         self,
+        app: str,
         path: str,
         timeout_s: float | None,
         idempotency_key: str | None = None,
@@ -406,8 +425,11 @@ class Client:
         keyed_path = f"{path}{'&' if '?' in path else '?'}idempotent=true"
         unknown_error = None
         while True:
+            all_headers = headers | self._fetch_revision_header(app, backoff)
             try:
-                return self._transport.send_request("POST", keyed_path, None, timeout_s, headers)
+                return self._transport.send_request(
+                    "POST", keyed_path, None, timeout_s, all_headers
+                )
             except TailfoldError as error:
                 if error.code == "invalid_request" and "field `idempotent`" in error.message:
                     if unknown_error or idempotency_key is not None:
@@ -429,10 +451,14 @@ class Client:
         timeout_s: float | None = None,
         headers: dict[str, str] | None = None,
         retry_headers: dict[str, str] | None = None,
+        changed_app: str | None = None,
     ) -> bytes:
         backoff = ReadBackoff(self._timeout_s)
         while True:
-            send = partial(self._transport.send_request, method, path, body, headers=headers)
+            all_headers = headers
+            if changed_app is not None:
+                all_headers = (headers or {}) | self._fetch_revision_header(changed_app, backoff)
+            send = partial(self._transport.send_request, method, path, body, headers=all_headers)
             try:
                 return backoff.run_attempt(send) if method == "GET" else send(timeout_s)
             except TailfoldError as error:

@@ -114,7 +114,7 @@ async fn scope_limits_applications_and_keys() {
     assert_eq!(lines.iter().filter_map(|line| line.get("text")).collect::<Vec<_>>(), ["visible"]);
     assert_eq!(
         fixture.get("/v1/apps").await.parse_json(),
-        json!([{"name": "echo", "deployment": 1}])
+        json!([{"name": "echo", "deployment": 1, "revision": "1.0"}])
     );
 
     assert_eq!(fixture.run_command("read echo eu-1", "").await.get_text(), "visible\n");

@@ -351,7 +351,33 @@ async fn a_delayed_skip_ends_no_later_pause_before_version_4() {
     assert!(pause.is_some(), "the delayed skip ended a later pause: {result:?}");
 }
 
-/// A known issue: nothing tells this request from one that its caller sends after the pause.
+#[tokio::test]
+async fn a_delayed_request_with_a_revision_ends_no_later_pause() {
+    let fixture = Fixture::start_bank("").await;
+    let fetch_revision = async || {
+        let reports = fixture.get("/v1/apps").await.parse_json();
+        let report = reports.as_array().unwrap().iter().find(|report| report["name"] == "bank");
+        report.unwrap()["revision"].as_str().unwrap().to_owned()
+    };
+    let send_resumption = async |revision: &str| {
+        let request = fixture.build_request("POST /v1/apps/bank/resume");
+        Reply::fetch(request.header("Expected-Revision", revision).body("{}")).await.status
+    };
+    let old_revision = fetch_revision().await;
+    fixture.send("POST /v1/apps/bank/pause", "").await.get_text();
+    let client = Client::connect(fixture.cluster.get_client_config()).await.unwrap();
+    let app = client.find_application("bank").await.unwrap();
+    for (revision, expected_status) in
+        [(old_revision, 503), ("1".into(), 400), (fetch_revision().await, 204)]
+    {
+        assert_eq!(send_resumption(&revision).await, expected_status, "revision={revision}");
+        let status = client.describe_application(app).await.unwrap();
+        assert_eq!(status.is_paused, expected_status != 204, "revision={revision}");
+    }
+}
+
+/// A known issue: without `Expected-Revision`, nothing tells this request from one that its caller
+/// sends after the pause.
 #[tokio::test]
 #[should_panic(expected = "the delayed request ended a later pause")]
 async fn a_request_that_a_proxy_delays_ends_no_later_pause() {
