@@ -10,7 +10,7 @@ use std::{
 };
 
 use serde::Deserialize;
-use serde_json::value::{RawValue, Value, to_raw_value};
+use serde_json::value::{RawValue, to_raw_value};
 
 const MAX_LOSS_COUNT: usize = 5;
 /// Deeper values are compared by their text, which bounds how often each byte is parsed.
@@ -145,19 +145,17 @@ pub(super) fn list_resets_except(
     comparison.losses
 }
 
-/// Like [`list_losses`] for JSON, without the changes of the layout: a removed field, a value of another
-/// type, and a constant, which has its value in `initial` before and that in `target_initial` after.
+/// Like [`list_losses_except`] for JSON, without what can be a change of the layout: a removed field, and
+/// a value of another type.
 pub(super) fn list_overwrites(
     before: &[u8],
     after: &[u8],
     initial: Option<&[u8]>,
-    target_initial: Option<&[u8]>,
+    is_ignored: &dyn Fn(&LostValue) -> bool,
 ) -> Vec<LostValue> {
-    let target_initial = target_initial.and_then(|text| serde_json::from_slice(text).ok());
     let mut comparison = Comparison {
-        is_ignored: Some(&|loss| loss.is_rounding_error(MAX_F64_ERROR)),
+        is_ignored: Some(&|loss| loss.is_rounding_error(MAX_F64_ERROR) || is_ignored(loss)),
         ignores_layout: true,
-        target_initial: target_initial.unwrap_or_default(),
         ..Default::default()
     };
     if let (Ok(before), Ok(after)) = (serde_json::from_slice(before), serde_json::from_slice(after))
@@ -168,7 +166,7 @@ pub(super) fn list_overwrites(
     comparison.losses
 }
 
-fn is_reset(after: &str, initial: Option<&str>) -> bool {
+pub(super) fn is_reset(after: &str, initial: Option<&str>) -> bool {
     match (initial, after) {
         (Some(initial), text) => initial == text,
         (None, "0" | "0.0" | "false" | "\"\"") => true,
@@ -177,7 +175,7 @@ fn is_reset(after: &str, initial: Option<&str>) -> bool {
 }
 
 /// Returns whether both values have a JSON type, and not the same one. `null` belongs to every type.
-fn have_different_types(values: [&RawValue; 2]) -> bool {
+pub(super) fn have_different_types(values: [&RawValue; 2]) -> bool {
     let [before, after] = values.map(|value| match value.get().as_bytes()[0] {
         b'n' => None,
         b't' | b'f' => Some(b't'),
@@ -191,8 +189,6 @@ fn have_different_types(values: [&RawValue; 2]) -> bool {
 struct Comparison<'a> {
     is_ignored: Option<&'a dyn Fn(&LostValue) -> bool>,
     ignores_layout: bool,
-    /// The state of the new module without any input. Only `ignores_layout` needs it.
-    target_initial: Value,
     losses: Vec<LostValue>,
     /// The path of the current value, and whether the initial state has each segment.
     segments: Vec<(String, bool)>,
@@ -221,22 +217,6 @@ impl Comparison<'_> {
         }
     }
 
-    /// Returns whether the current value is a constant of both modules, or has another type and is not
-    /// reset.
-    fn is_layout_change(
-        &self,
-        before: &RawValue,
-        after: &RawValue,
-        initial: Option<&RawValue>,
-    ) -> bool {
-        let initial = initial.map(RawValue::get);
-        let is_constant = initial == Some(before.get())
-            && self.target_initial.pointer(&format_pointer(&self.segments)).is_some_and(|value| {
-                serde_json::from_str::<Value>(after.get()).is_ok_and(|after| after == *value)
-            });
-        is_constant || (have_different_types([before, after]) && !is_reset(after.get(), initial))
-    }
-
     fn compare_child(
         &mut self,
         name: &str,
@@ -260,7 +240,10 @@ impl Comparison<'_> {
         initial: Option<&RawValue>,
     ) {
         if self.ignores_layout
-            && after.is_some_and(|after| self.is_layout_change(before, after, initial))
+            && after.is_some_and(|after| {
+                have_different_types([before, after])
+                    && !is_reset(after.get(), initial.map(RawValue::get))
+            })
         {
             return;
         }

@@ -22,7 +22,7 @@ use tailfold_protocol::version::FormatVersion;
 use super::{
     Answers, LostValue, Migration,
     answers::Variation,
-    comparison::{MAX_F64_ERROR, list_overwrites},
+    comparison::{MAX_F64_ERROR, list_losses_except, list_overwrites},
     list_losses,
     order::{Reordering, build_probe, count_elements, list_inner_reorderings, list_reorderings},
 };
@@ -124,19 +124,39 @@ impl Migration<'_> {
             return Ok(Vec::new());
         }
         let initial = self.export_instance(self.source.create_instance()?)?;
-        let mut losses = list_losses(before, after, initial.as_deref());
+        let initial = initial.as_deref();
+        let versions = match self.get_target_limits().sandbox_version >= FormatVersion::V4 {
+            true => {
+                let target_initial = self.export_instance(self.target.create_instance()?)?;
+                let target_initial = target_initial.as_deref();
+                Some([
+                    self.read_layout_versions(self.source, initial, target_initial)?,
+                    self.read_layout_versions(self.target, target_initial, initial)?,
+                ])
+            }
+            false => None,
+        };
+        let mut losses = list_losses(before, after, initial);
         if !losses.is_empty()
             && let Some(restored) = self.restore_source_state(after, memory_bytes)?
         {
-            let unrestored = list_losses(before, &restored, initial.as_deref());
+            // A workload that has never migrated lacks a version that only the source's import sets.
+            let unrestored = list_losses_except(before, &restored, initial, &|loss| {
+                versions.as_ref().is_some_and(|[source, _]| source.is_version_change(loss, source))
+            });
             losses.retain(|loss| unrestored.iter().any(|other| other.path == loss.path));
             if losses.is_empty() {
                 losses = unrestored;
             }
-            if losses.is_empty() && self.get_target_limits().sandbox_version >= FormatVersion::V4 {
-                let target_initial = self.export_instance(self.target.create_instance()?)?;
-                losses =
-                    list_overwrites(before, after, initial.as_deref(), target_initial.as_deref());
+        }
+        if losses.is_empty()
+            && let Some([source, target]) = &versions
+        {
+            losses = list_overwrites(before, after, initial, &|loss| {
+                source.is_version_change(loss, target)
+            });
+            if losses.is_empty() {
+                losses.extend(self.find_layout_loss(before, after, initial, memory_bytes)?);
             }
         }
         Ok(losses)
@@ -301,7 +321,7 @@ impl Migration<'_> {
 
     /// Migrates `state`, the export of a target instance with `memory_bytes`, back to the source, and
     /// returns the source's export. Returns `None` if that fails.
-    fn restore_source_state(
+    pub(super) fn restore_source_state(
         &mut self,
         state: &[u8],
         memory_bytes: usize,

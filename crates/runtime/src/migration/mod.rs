@@ -5,6 +5,7 @@
 
 mod answers;
 mod comparison;
+mod layout;
 mod loss;
 mod order;
 

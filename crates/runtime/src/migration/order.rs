@@ -12,7 +12,8 @@ use std::{
 use serde_json::value::RawValue;
 
 use super::comparison::{
-    Excerpt, LostValue, Node, collect_names, format_pointer, hash_values, parse_node,
+    Excerpt, LostValue, Node, collect_names, format_pointer, hash_values, have_different_types,
+    parse_node,
 };
 
 /// The hash of a path without its array indexes, which another order changes.
@@ -49,35 +50,60 @@ pub struct Reordering<'a> {
 impl Reordering<'_> {
     /// `initial` is the state without any input.
     pub fn describe_loss(&self, initial: Option<&[u8]>) -> LostValue {
-        let mut field = initial.and_then(|text| serde_json::from_slice::<&RawValue>(text).ok());
-        let is_field = |(name, _): &&(String, bool)| {
-            field = field.and_then(|value| match parse_node(value, 0) {
-                Node::Object(fields) => {
-                    fields.into_iter().find(|(other, _)| other.0 == *name).map(|(_, child)| child)
-                }
-                _ => None,
-            });
-            field.is_some()
-        };
-        let field_count = self.segments.iter().take_while(is_field).count();
-        LostValue {
-            path: format_pointer(&self.segments),
-            field_path: format_pointer(&self.segments[..field_count]),
-            before: Excerpt::from_json(self.before),
-            after: Some(Excerpt::from_json(self.after)),
-        }
+        describe_change(&self.segments, [self.before, self.after], initial)
     }
+}
+
+/// An object that lacks a name after a migration, or a value that has another type.
+pub struct LayoutChange<'a> {
+    pub pattern: PathPattern,
+    pub segments: Vec<(String, bool)>,
+    pub before: &'a RawValue,
+    pub after: &'a RawValue,
+}
+
+impl LayoutChange<'_> {
+    /// `initial` is the state without any input.
+    pub fn describe_loss(&self, initial: Option<&[u8]>) -> LostValue {
+        describe_change(&self.segments, [self.before, self.after], initial)
+    }
+}
+
+fn describe_change(
+    segments: &[(String, bool)],
+    [before, after]: [&RawValue; 2],
+    initial: Option<&[u8]>,
+) -> LostValue {
+    let mut field = initial.and_then(|text| serde_json::from_slice::<&RawValue>(text).ok());
+    let is_field = |(name, _): &&(String, bool)| {
+        field = field.and_then(|value| match parse_node(value, 0) {
+            Node::Object(fields) => {
+                fields.into_iter().find(|(other, _)| other.0 == *name).map(|(_, child)| child)
+            }
+            _ => None,
+        });
+        field.is_some()
+    };
+    let field_count = segments.iter().take_while(is_field).count();
+    LostValue {
+        path: format_pointer(segments),
+        field_path: format_pointer(&segments[..field_count]),
+        before: Excerpt::from_json(before),
+        after: Some(Excerpt::from_json(after)),
+    }
+}
+
+/// Returns the changes of the layout, with the elements of arrays paired as for [`list_reorderings`].
+pub fn list_layout_changes<'a>(before: &'a [u8], after: &'a [u8]) -> Vec<LayoutChange<'a>> {
+    let mut search = Search { layout_changes: Some(Vec::new()), ..Default::default() };
+    search.visit_states(before, after);
+    search.layout_changes.unwrap_or_default()
 }
 
 /// Returns the reordered arrays by level, and then by their position in `before`.
 pub fn list_reorderings<'a>(before: &'a [u8], after: &'a [u8]) -> Vec<Reordering<'a>> {
     let mut search = Search::default();
-    if before != after
-        && let (Ok(before), Ok(after)) =
-            (serde_json::from_slice(before), serde_json::from_slice(after))
-    {
-        search.visit_values(before, after, 0, PathPattern::default());
-    }
+    search.visit_states(before, after);
     search.into_sorted_arrays()
 }
 
@@ -103,6 +129,8 @@ pub fn list_inner_reorderings<'a>(arrays: &[Reordering<'a>]) -> Vec<Reordering<'
 #[derive(Default)]
 struct Search<'a> {
     found: Vec<Reordering<'a>>,
+    /// `None` unless the caller needs them.
+    layout_changes: Option<Vec<LayoutChange<'a>>>,
     segments: Vec<(String, bool)>,
 }
 
@@ -112,6 +140,15 @@ impl<'a> Search<'a> {
         // One of the arrays of `list_inner_reorderings` can enclose another.
         self.found.dedup_by_key(|array| array.before.get().as_ptr());
         self.found
+    }
+
+    fn visit_states(&mut self, before: &'a [u8], after: &'a [u8]) {
+        if before != after
+            && let (Ok(before), Ok(after)) =
+                (serde_json::from_slice(before), serde_json::from_slice(after))
+        {
+            self.visit_values(before, after, 0, PathPattern::default());
+        }
     }
 
     fn visit_child(
@@ -136,7 +173,18 @@ impl<'a> Search<'a> {
         pattern: PathPattern,
     ) {
         let depth = self.segments.len();
-        match (parse_node(before, depth), parse_node(after, depth)) {
+        let nodes = (parse_node(before, depth), parse_node(after, depth));
+        if let Some(changes) = &mut self.layout_changes
+            && match &nodes {
+                (Node::Object(old), Node::Object(new)) => {
+                    old.keys().any(|name| !new.contains_key(name))
+                }
+                _ => have_different_types([before, after]),
+            }
+        {
+            changes.push(LayoutChange { pattern, segments: self.segments.clone(), before, after });
+        }
+        match nodes {
             (Node::Object(old), Node::Object(new)) => {
                 for (name, old) in old {
                     if let Some(new) = new.get(&name) {
@@ -200,23 +248,33 @@ fn pair_elements(before: &[&RawValue], after: &[&RawValue], depth: usize) -> (Ve
     }
 }
 
-/// Returns `state` with the second element of each of `arrays` replaced by its first. They must be
-/// from `state`, of one level and in order.
-pub fn build_probe(state: &[u8], arrays: &[Reordering<'_>]) -> Vec<u8> {
-    // The whitespace before a value can be a marker of the SDK.
-    let locate_element = |element: &RawValue| -> Range<usize> {
-        let start = element.get().as_ptr().addr() - state.as_ptr().addr();
-        state[..start].trim_ascii_end().len()..start + element.get().len()
-    };
+/// Returns the range of `value` in `state`, with the whitespace before it, which can be a marker of the SDK.
+pub fn locate_value(state: &[u8], value: &RawValue) -> Range<usize> {
+    let start = value.get().as_ptr().addr() - state.as_ptr().addr();
+    state[..start].trim_ascii_end().len()..start + value.get().len()
+}
+
+/// Returns `state` with each range of `edits` replaced. The ranges must not overlap.
+pub fn apply_edits(state: &[u8], mut edits: Vec<(Range<usize>, impl AsRef<[u8]>)>) -> Vec<u8> {
+    edits.sort_by_key(|(range, _)| range.start);
     let (mut probe, mut position) = (Vec::with_capacity(state.len()), 0);
-    for array in arrays {
-        let [first, second] = array.first_elements.map(locate_element);
-        probe.extend_from_slice(&state[position..second.start]);
-        probe.extend_from_slice(&state[first]);
-        position = second.end;
+    for (range, text) in edits {
+        probe.extend_from_slice(&state[position..range.start]);
+        probe.extend_from_slice(text.as_ref());
+        position = range.end;
     }
     probe.extend_from_slice(&state[position..]);
     probe
+}
+
+/// Returns `state` with the second element of each of `arrays` replaced by its first. They must be
+/// from `state`, of one level and in order.
+pub fn build_probe(state: &[u8], arrays: &[Reordering<'_>]) -> Vec<u8> {
+    let edits = arrays.iter().map(|array| {
+        let [first, second] = array.first_elements.map(|element| locate_value(state, element));
+        (second, &state[first])
+    });
+    apply_edits(state, edits.collect())
 }
 
 /// Counts the elements of `state` for the patterns of `arrays`. Omits a pattern that no array matches.

@@ -350,7 +350,6 @@ fn an_overwritten_field_is_a_loss_although_the_source_computes_it_again() {
         (r#"{"ids":{"a":1}}"#, r#"{"ids":{}}"#, Some("/ids")),
         (r#"{"ids":{"a":{"paid":true}}}"#, r#"{"ids":{"a":{"paid":false}}}"#, Some("/ids")),
         (r#"{"layout":2}"#, r#"{"layout":0}"#, None),
-        (r#"{"layout":2}"#, r#"{"layout":1}"#, Some("/layout")),
         (r#"{"ids":{"a":1,"b":-1}}"#, r#"{"ids":{"a":1}}"#, Some("/ids")),
         (r#"{"balance":0}"#, r#"{"balance":200}"#, Some("/balance")),
         (r#"{"balance":200}"#, r#"{"balance":null}"#, Some("/balance")),
@@ -366,9 +365,181 @@ fn an_overwritten_field_is_a_loss_although_the_source_computes_it_again() {
         let verdict = migrate_views([before, "{}"], [before, "{}"], [after, "{}"]);
         assert_eq!(verdict, build_verdict(expected_path), "{before} {after}");
     }
+    // The initial `layout` of the target is 3.
+    for (after, expected_path) in [
+        (r#"{"layout":0}"#, Some("/layout")),
+        (r#"{"layout":1}"#, Some("/layout")),
+        (r#"{"layout":3}"#, None),
+    ] {
+        let before = r#"{"layout":2}"#;
+        let verdict = migrate_texts(
+            before,
+            (before, Import::Constant(before)),
+            (r#"{"layout":3}"#, Import::Constant(after)),
+        );
+        assert_eq!(verdict, build_verdict(expected_path), "{after}");
+    }
 }
 
-/// A known issue: the initial state has no such map, so its key looks like a removed field.
+/// What a module exports after an import.
+#[derive(Clone, Copy)]
+enum Import<'a> {
+    /// This text, as if the module had computed every value again.
+    Constant(&'a str),
+    /// The imported text, with each first string replaced by the second, which is no longer.
+    Replace(&'a [[&'a str; 2]]),
+}
+
+/// Migrates the state `before`. `source` and `target` are a module's initial state and its import.
+fn migrate_texts(
+    before: &str,
+    source: (&str, Import<'_>),
+    target: (&str, Import<'_>),
+) -> MigrationVerdict {
+    let load_module = |id, (initial, import): (&str, Import<'_>)| {
+        let (mut data, mut body) = (String::new(), String::new());
+        match import {
+            Import::Constant(text) => {
+                data = format!("(data (i32.const 1024) {text:?})");
+                body = format!(
+                    "(memory.copy (i32.const 0) (i32.const 1024) (i32.const 512))
+                    (global.set $length (i32.const {}))",
+                    text.len()
+                );
+            }
+            Import::Replace(replacements) => {
+                for (index, [old, new]) in replacements.iter().enumerate() {
+                    let (at, length) = (1024 + index * 128, old.len());
+                    data += &format!("(data (i32.const {at}) {:?})", format!("{old}{new:length$}"));
+                    body += &format!("(call $replace (i32.const {at}) (i32.const {length}))");
+                }
+            }
+        }
+        let module = build_module(&format!(
+            r#"(data (i32.const 0) {initial:?}) {data} (global i32 (i32.const {id}))
+            (global $length (mut i32) (i32.const {}))
+            (func $replace (param $old i32) (param $count i32) (local $at i32) (local $index i32)
+              (loop $next_position
+                (local.set $index (i32.const 0))
+                (block $mismatch
+                  (loop $next_byte
+                    (br_if $mismatch (i32.ne (i32.load8_u (i32.add (local.get $at) (local.get $index)))
+                      (i32.load8_u (i32.add (local.get $old) (local.get $index)))))
+                    (br_if $next_byte (i32.lt_u (local.tee $index (i32.add (local.get $index) (i32.const 1))) (local.get $count))))
+                  (memory.copy (local.get $at) (i32.add (local.get $old) (local.get $count)) (local.get $count)))
+                (br_if $next_position (i32.lt_u (local.tee $at (i32.add (local.get $at) (i32.const 1))) (global.get $length)))))
+            (func (export "apply") (param i32 i64 i64) (call $read (i32.const 0)) (global.set $length (local.get 0)))
+            (func (export "import_state") (param i32) (call $read (i32.const 0)) (global.set $length (local.get 0)) {body})
+            (func (export "export_state") (call $emit (i32.const 0) (global.get $length)))"#,
+            initial.len()
+        ));
+        load_deployment(module, id, create_limits(FormatVersion::V4))
+    };
+    let mut workload = Workload::new(&load_module(1, source)).unwrap();
+    apply_data(&mut workload, before.as_bytes()).unwrap();
+    workload.migrate_to(&load_module(2, target)).unwrap()
+}
+
+#[test]
+fn a_change_from_one_default_to_another_is_a_loss_unless_it_is_a_version() {
+    for (name, is_lost) in [
+        ("limit", true),
+        ("conversion", true),
+        ("terms_version", true),
+        ("version", false),
+        ("schemaVersion", false),
+        ("layout_version", false),
+    ] {
+        let [before, after] = [100, 50].map(|value| format!(r#"{{"{name}":{value}}}"#));
+        let [source, target] = [&before, &after].map(|state| (&state[..], Import::Constant(state)));
+        let expected = build_verdict(is_lost.then_some(&format!("/{name}")));
+        assert_eq!(migrate_texts(&before, source, target), expected);
+    }
+}
+
+#[test]
+fn a_version_that_only_the_import_sets_is_no_loss() {
+    for (name, value, is_lost) in
+        [("version", 2, false), ("version", 0, false), ("version", 7, true), ("limit", 2, true)]
+    {
+        let [initial, before] = [0, value].map(|value| format!(r#"{{"{name}":{value}}}"#));
+        let source = Import::Replace(&[["0", "2"], ["3", "2"]]);
+        let target = Import::Replace(&[["0", "3"], ["2", "3"], ["7", "3"]]);
+        let verdict = migrate_texts(&before, (&initial, source), (&initial, target));
+        assert_eq!(verdict, build_verdict(is_lost.then_some(&format!("/{name}"))), "{before}");
+    }
+}
+
+#[test]
+fn a_counter_that_is_named_version_is_no_version_of_the_layout() {
+    // The source counts the events again, and the target resets the count.
+    let initial = r#"{"events":[],"version":0}"#;
+    let source = Import::Replace(&[[r#"[8,9],"version":0"#, r#"[8,9],"version":2"#]]);
+    let target = Import::Replace(&[["2", "0"]]);
+    let before = r#"{"events":[8,9],"version":2}"#;
+    let verdict = migrate_texts(before, (initial, source), (initial, target));
+    assert_eq!(verdict, build_verdict(Some("/version")));
+}
+
+#[test]
+fn another_variant_of_an_enum_is_a_loss() {
+    let initial = r#"{"items":[],"mode":{"Fixed":1}}"#;
+    for (before, after, expected_path) in [
+        (r#"{"items":[{"Credit":5}]}"#, r#"{"items":[{"Debit":5}]}"#, Some("/items")),
+        (
+            r#"{"items":[{"Debit":3},{"Credit":5}]}"#,
+            r#"{"items":[{"Debit":3},{"Debit":5}]}"#,
+            Some("/items"),
+        ),
+        (r#"{"items":[{"a":{"Credit":5}}]}"#, r#"{"items":[{"a":{"Debit":5}}]}"#, Some("/items")),
+        (r#"{"mode":{"Fixed":7}}"#, r#"{"mode":{"Percent":7}}"#, Some("/mode")),
+        (r#"{"mode":{"Fixed":1}}"#, r#"{"mode":{"Percent":1}}"#, Some("/mode")),
+        (r#"{"items":[{"Credit":{"a":5,"b":0}}]}"#, r#"{"items":[{"Credit":{"a":5}}]}"#, None),
+        (r#"{"items":[{"a":5,"b":0}]}"#, r#"{"items":[{"a":5,"c":0}]}"#, None),
+        (r#"{"count":0}"#, r#"{"total":0}"#, None),
+    ] {
+        let [source, target] = [before, after].map(|state| (initial, Import::Constant(state)));
+        assert_eq!(migrate_texts(before, source, target), build_verdict(expected_path), "{before}");
+    }
+}
+
+#[test]
+fn a_dropped_entry_of_any_map_that_the_target_imports_is_a_loss() {
+    let initial = r#"{"ids":{},"items":[],"limits":{"EUR":1,"USD":2},"option":null}"#;
+    for (before, expected_path) in [
+        (r#"{"ids":{"a":{"EUR":1,"USD":2}}}"#, "/ids"),
+        (r#"{"items":[{"EUR":3},{"EUR":1,"USD":2}]}"#, "/items"),
+        (r#"{"limits":{"EUR":1,"USD":2}}"#, "/limits"),
+        (r#"{"option":{"EUR":1,"USD":2}}"#, "/option"),
+    ] {
+        let source = (initial, Import::Constant(before));
+        let map_import = Import::Replace(&[[r#","USD":2"#, ""]]);
+        let verdict = migrate_texts(before, source, (initial, map_import));
+        assert_eq!(verdict, build_verdict(Some(expected_path)), "{before}");
+        // A struct keeps no unknown name.
+        let after = before.replace(r#","USD":2"#, "");
+        let verdict = migrate_texts(before, source, (initial, Import::Constant(&after)));
+        assert_eq!(verdict, MigrationVerdict::Migrated, "{before}");
+    }
+}
+
+#[test]
+fn another_value_of_another_type_is_a_loss_unless_the_source_reads_it() {
+    let (initial, before) = (r#"{"balance":0}"#, r#"{"balance":200}"#);
+    let (computes, reads) = (Import::Constant(before), Import::Replace(&[[r#""2.00""#, "200"]]));
+    for (after, source, expected_path) in [
+        (r#"{"balance":"7"}"#, computes, Some("/balance")),
+        (r#"{"balance":{"cents":0}}"#, computes, Some("/balance")),
+        (r#"{"balance":"200"}"#, computes, None),
+        (r#"{"balance":{"cents":200,"currency":"EUR"}}"#, computes, None),
+        (r#"{"balance":"2.00"}"#, reads, None),
+    ] {
+        let verdict = migrate_texts(before, (initial, source), (initial, Import::Constant(after)));
+        assert_eq!(verdict, build_verdict(expected_path), "{after}");
+    }
+}
+
+/// A known issue: neither module imports the map, so its key looks like a removed field.
 #[test]
 #[should_panic(expected = "the dropped entry passes")]
 fn a_dropped_entry_of_a_nested_map_that_the_source_computes_again_is_a_loss() {
