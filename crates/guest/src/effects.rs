@@ -6,18 +6,18 @@ use crate::{Outputs, Rejection, Workload};
 
 /// A workload that sets timers. Export it with `export_workload!(State, timers)`.
 pub trait TimerHandler: Workload {
-    /// Folds a due timer into the state, with the same rules as [`Workload::apply`]. An error is an
-    /// open fault, because no producer receives it.
+    /// Folds a due timer like [`Workload::apply`]. An error is an open fault, since no producer receives it.
     fn handle_timer(&mut self, timer: Timer, outputs: &mut Outputs) -> Result<(), Rejection>;
 }
 
-/// A due timer. It precedes every input that is stamped at or after its deadline.
+/// A due timer. It precedes every input stamped at or after its deadline, except in a restore's pause.
 #[derive(Clone, Copy, Debug)]
 pub struct Timer {
     pub id: u64,
     /// The offset of the next input. It depends on processing lag, and several timers can share it.
     pub offset: u64,
-    /// Microseconds since the Unix epoch: the deadline, or the workload's last time if that is later.
+    /// Microseconds since the Unix epoch: the deadline or the time of a redrive, or if later, that of the
+    /// last accepted input or timer. An input of a restore's pause counts as one at the restored time.
     pub timestamp_us: i64,
 }
 
