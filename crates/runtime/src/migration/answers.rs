@@ -40,7 +40,7 @@ impl Answers<'_> {
     /// Returns the changes in the fields that have not varied, or if there is none, those resets.
     fn list_changes(self, variation: &Variation, max_error: f64) -> Vec<LostValue> {
         let changes = list_losses_except(self.before, self.after, self.initial, &|change| {
-            change.is_rounding_error(max_error) || variation.fields.contains(&change.field_path)
+            change.is_rounding_error(max_error) || variation.contains_field(change)
         });
         if changes.is_empty() { self.list_resets(variation, max_error) } else { changes }
     }
@@ -53,8 +53,17 @@ pub(super) struct Variation {
     paths: BTreeSet<String>,
     /// The `field_path` of each of them.
     fields: BTreeSet<String>,
+    /// That `field_path` with the result of [`find_entry_field`], for those that have one.
+    entry_fields: BTreeSet<(String, String)>,
     /// Whether all imports ran, and the order of their exports varied.
     covers_orders: bool,
+}
+
+/// Returns the `field_path` and the last name of a value within an entry of a collection.
+fn find_entry_field(change: &LostValue) -> Option<(String, String)> {
+    let (entry_path, name) = change.path[change.field_path.len()..].rsplit_once('/')?;
+    (!entry_path.is_empty() && name.parse::<usize>().is_err())
+        .then(|| (change.field_path.clone(), name.to_owned()))
 }
 
 impl Variation {
@@ -67,9 +76,21 @@ impl Variation {
                     let mut variation = variation.borrow_mut();
                     variation.paths.insert(change.path.clone());
                     variation.fields.insert(change.field_path.clone());
+                    variation.entry_fields.extend(find_entry_field(change));
                 }
                 true
             });
+        }
+    }
+
+    /// Returns whether the field of `change` has varied, in any entry of its collection. A float counts
+    /// with the whole collection, because a sum can have one rare result.
+    fn contains_field(&self, change: &LostValue) -> bool {
+        match find_entry_field(change) {
+            Some(field) if change.after.is_some() && !change.is_rounding_error(f64::INFINITY) => {
+                self.entry_fields.contains(&field) || self.contains_path(&change.path)
+            }
+            _ => self.fields.contains(&change.field_path),
         }
     }
 

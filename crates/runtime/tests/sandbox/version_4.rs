@@ -272,7 +272,31 @@ fn a_change_that_is_the_same_in_every_order_of_a_map_is_a_loss() {
 }
 
 /// The answers before an import and after two imports, and the field that has a lost value.
-const VARYING_ANSWERS: [([&str; 3], Option<&str>); 10] = [
+const VARYING_ANSWERS: [([&str; 3], Option<&str>); 13] = [
+    (
+        [
+            r#"{"items":{"x":{"day":1,"limit":500}}}"#,
+            r#"{"items":{"x":{"day":2,"limit":100}}}"#,
+            r#"{"items":{"x":{"day":1,"limit":100}}}"#,
+        ],
+        Some("/items"),
+    ),
+    (
+        [
+            r#"{"items":{"x":{"day":1},"y":{"day":1}}}"#,
+            r#"{"items":{"x":{"day":2},"y":{"day":3}}}"#,
+            r#"{"items":{"x":{"day":1},"y":{"day":3}}}"#,
+        ],
+        None,
+    ),
+    (
+        [
+            r#"{"items":{"x":{"a":1.5,"b":2.5}}}"#,
+            r#"{"items":{"x":{"a":1.4,"b":2.4}}}"#,
+            r#"{"items":{"x":{"a":1.5,"b":2.4}}}"#,
+        ],
+        None,
+    ),
     ([r#"{"held":4}"#, r#"{"held":0}"#, r#"{"held":4}"#], None),
     ([r#"{"items":{"x":-1.5e-5}}"#, r#"{"items":{"x":0.0}}"#, r#"{"items":{"x":3e-5}}"#], None),
     ([r#"{"items":{"x":[7]}}"#, r#"{"items":{"x":[]}}"#, r#"{"items":{"x":[7]}}"#], None),

@@ -1,0 +1,45 @@
+# The migration check took lost values for changes of the layout
+
+**Found by** a model's reading of the fix in bug-recomputed-field-passes.md, and then shown with SDK guests on a cluster.
+
+**Symptom.** A rollback paused no workload in the first five cases, and every workload in the last.
+
+| Case | Example |
+|---|---|
+| Each module's import sets a value to its own default | `limit` goes from 100 to 50 |
+| Another variant of an enum, which the old module computes again or starts with | `[{"Credit":5}]` becomes `[{"Debit":5}]` |
+| A dropped entry of a map that the initial state lacks or has filled | `{"a":{"EUR":1,"USD":2}}` loses `USD` |
+| Another value of another type, which the old module computes again | `6` becomes `"0.00"` |
+| A value that only `query` shows, beside a tie in the same map | Each card's `limit` goes from 500 to 100 |
+| A version of the layout that only `import_state` sets | `version` goes from 2 to 3 |
+
+**Cause.** The check judged by the form of the exports. Every absent name was a removed field, every other type a conversion, and every
+change from one initial value to the other a version. One varying value in an answer excused its whole map.
+
+**Fix**, from sandbox version 4:
+
+- A constant and a forgotten limit have the same exports and imports, so no probe separates them. Only a version is still excused, and its name
+  identifies it. Its value must be the module's initial one, or the one that the module's import gives the other's initial state. A counter of
+  events that is named `version` has neither.
+- A nested object whose only name changes is another variant.
+- The new module imports the old export with an unknown name in each nested object that lost one. A struct drops it, and a map keeps it.
+- A value of another type must contain the old one's numbers and texts. Otherwise the old module imports the new export with `null` in its
+  place. If it restores the value even then, it has not converted it back.
+- A varying value in an entry excuses only the values of that name in the other entries. Floats still count by map: a sum whose rare result has
+  the probability 1/33 shows it before the import and in none of 32 repetitions for 1.1% of the entries, so a large map would nearly always pause.
+
+**Cost.** A constant other than a version, and a nested struct whose only field is replaced, need `--allow-state-change`. A migration that removes
+a nested field adds an import and an export, and one that converts values adds them for each such field.
+
+**What remains.**
+
+| Case | Why no probe shows it |
+|---|---|
+| Both modules compute a nested map again, or the new one refuses the unknown name, as for keys of an enum | The map then answers every probe as a struct with `deny_unknown_fields` or a cached struct does, whose removed field is permitted |
+| The old module parses a value's new type, and then computes it again | It refuses `null` as a module does that converts the value back |
+| The state itself is an enum, or a map that does not start empty | Not probed: nearly every outermost object is a struct, and each removed field would cost an import |
+| A varying answer hides an omitted float, a plain entry, or a value of the same name | A rare result of a sum or a tie has the same samples |
+
+**Tests.** `a_change_from_one_default_to_another_is_a_loss_unless_it_is_a_version`, `a_version_that_only_the_import_sets_is_no_loss`,
+`another_variant_of_an_enum_is_a_loss`, `a_dropped_entry_of_any_map_that_the_target_imports_is_a_loss`,
+`another_value_of_another_type_is_a_loss_unless_the_source_reads_it`, `a_tie_behind_a_sorted_export_is_no_loss`.
