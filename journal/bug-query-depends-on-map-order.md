@@ -27,7 +27,7 @@ stops repeating imports after its first changed answer.
 | A map without a seed, such as `FxHashMap` | Every import gives one order. A tie and an omitted value then produce the same exports and answers, so the export's order still decides |
 | A list that becomes a set, after a module that cannot import its own export | That module exports the same text for a `Vec` and for a `HashSet`, and the new one reorders both. Refusing both is the bug in bug-migration-check-trusts-old-import.md |
 
-A field that varies also hides an omitted value in it, unless that is reset. An `f32` sum with one rare result can still count as a change.
+A field that varies also hides an omitted value in it, unless that is reset; bug-migration-check-excuses-lost-values.md narrows this. An `f32` sum with one rare result can still count as a change.
 
 **Tests.** `a_change_that_is_the_same_in_every_order_of_a_map_is_a_loss`, `a_tie_behind_a_sorted_export_is_no_loss`,
 `a_dry_run_omits_the_fields_that_vary_between_imports`.

@@ -16,9 +16,9 @@ which has each module's own initial value. Every other change is a loss, also in
 fields that both sides have, so a set of structs can lose a field.
 
 **Cost.** A migration that converts a number's unit or a text's format needs `--allow-state-change`, even if the old module can convert it
-back. So does a version of a layout that only `import_state` sets, and `Default` does not: it looks like a limit that a new module forgets.
+back.
 
-**What remains.** The exceptions still trust the old module's import. A dropped entry of a map that the initial state lacks, such as one in
+**What remains.** The exceptions trusted the old module's import, and bug-migration-check-excuses-lost-values.md narrows them. A dropped entry of a map that the initial state lacks, such as one in
 an entry of another map, has the same exports as a removed field with a default. Looking for the name in the module's bytes would not tell them
 apart, because short keys occur there by chance. Taking every name that the initial object lacks for a key was tried, and refuses the removed field
 of an internally tagged enum. `a_dropped_entry_of_a_nested_map_that_the_source_computes_again_is_a_loss` is the expected failure.
