@@ -18,6 +18,8 @@ use tailfold_protocol::{
 use crate::{Client, core::Recipient};
 
 const POLL_INTERVAL: Duration = Duration::from_millis(50);
+/// No caller waits for a group's clocks to reach a time that is further ahead of them.
+const MAX_AWAITED_TIME_LEAD: Duration = Duration::from_mins(1);
 
 /// The backups of all groups.
 #[derive(Clone, Debug)]
@@ -68,6 +70,24 @@ impl ClusterBackup {
         self.groups.values().find_map(|status| status.error.as_deref())
     }
 
+    /// Returns an error if a group that follows its clocks would have to reach the future `time` of
+    /// another group.
+    fn describe_unreachable_time(&self, time: Timestamp) -> Option<String> {
+        let (latest_group, _) = self.groups.iter().max_by_key(|(_, status)| status.group_time)?;
+        let (group, status) = self.groups.iter().find(|(_, status)| {
+            // After all clocks are set back, every group is ahead of them and `lag` is small.
+            let lag = time.duration_since(status.group_time);
+            lag.min(status.time_lead) > MAX_AWAITED_TIME_LEAD && 2 * lag > status.time_lead
+        })?;
+        Some(format!(
+            "wrong clocks have set the time of {} to {time}, and {} is at {}; a restore omits the \
+             inputs with future timestamps until every group has reached them",
+            latest_group.describe_group(),
+            group.describe_group(),
+            status.group_time
+        ))
+    }
+
     /// Returns the latest time that any group has applied.
     pub fn get_latest_time(&self) -> Timestamp {
         self.groups.values().map(|status| status.group_time).max().unwrap_or_default()
@@ -95,10 +115,10 @@ impl Client {
     }
 
     /// Waits until a restore would keep everything that was acknowledged before the call. Fails once
-    /// the uploads have failed for the client's timeout.
+    /// the uploads have failed, or only some groups have had a future time, for the client's timeout.
     pub async fn wait_for_backup(&self) -> Result<ClusterBackup, Error> {
         let time = self.fetch_acknowledged_time().await?;
-        self.poll_backups(BackupRequest::Upload { time }, |backup| {
+        self.poll_backups(BackupRequest::Upload { time }, time, |backup| {
             backup
                 .get_restorable_period()
                 .is_some_and(|period| period.end >= time)
@@ -113,7 +133,7 @@ impl Client {
     pub async fn verify_backup(&self) -> Result<BTreeMap<GroupId, Verification>, Error> {
         let time = Timestamp(self.fetch_acknowledged_time().await?.0 + 1);
         let results = self
-            .poll_backups(BackupRequest::Verify { time }, |backup| {
+            .poll_backups(BackupRequest::Verify { time }, time, |backup| {
                 let find_result = |(group, status): (_, BackupStatus)| {
                     Some((group, status.verification.filter(|result| result.started_at >= time)?))
                 };
@@ -138,12 +158,14 @@ impl Client {
     async fn poll_backups<T>(
         &self,
         request: BackupRequest,
+        time: Timestamp,
         find_result: impl Fn(ClusterBackup) -> Option<T>,
     ) -> Result<T, Error> {
         let mut succeeded_at = Instant::now();
         loop {
             let backup = self.require_backups(request).await?;
             let error = backup.find_error().map(|error| format!("the backup fails: {error}"));
+            let error = error.or_else(|| backup.describe_unreachable_time(time));
             match (find_result(backup), error) {
                 (Some(result), _) => return Ok(result),
                 (None, None) => succeeded_at = Instant::now(),
@@ -193,6 +215,24 @@ impl Client {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn only_the_future_time_of_some_groups_is_unreachable() {
+        let time = Timestamp(10_000_000_000);
+        // A future shard, a slow upload, clocks that were set back, and both of the latter.
+        for (lag_seconds, lead_seconds, expected) in
+            [(3_600, 3_601, true), (3_600, 0, false), (1, 3_600, false), (100, 3_600, false)]
+        {
+            let build_status = |lag_seconds| BackupStatus {
+                group_time: time.saturating_sub(Duration::from_secs(lag_seconds)),
+                time_lead: Duration::from_secs(lead_seconds),
+                ..BackupStatus::default()
+            };
+            let groups = [(GroupId(0), build_status(lag_seconds)), (GroupId(1), build_status(0))];
+            let error = ClusterBackup { groups: groups.into() }.describe_unreachable_time(time);
+            assert_eq!(error.is_some(), expected, "lag={lag_seconds}, lead={lead_seconds}");
+        }
+    }
 
     #[test]
     fn the_age_without_a_common_period_counts_from_the_oldest_period() {
