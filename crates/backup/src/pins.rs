@@ -58,13 +58,24 @@ impl Chain<'_> {
     ) -> Result<(), StorageError> {
         // Only an index shows that a checkpoint has expired. One that seems missing can be refused.
         let index = self.read_index()?.unwrap_or_default();
-        let pins: Pins =
-            skip_damage(self.archive.fetch_value(&self.get_pins_name()))?.unwrap_or_default();
-        objects.retain(|object| {
-            object.delete_at <= index.get_start_time()
-                && pins.get(&object.name).is_none_or(|last| *last < index.get_first_checkpoint())
-        });
+        objects.retain(|object| object.delete_at <= index.get_start_time());
+        if !objects.is_empty() {
+            let pins = self.read_pins()?;
+            objects.retain(|object| {
+                pins.get(&object.name).is_none_or(|last| *last < index.get_first_checkpoint())
+            });
+        }
         Ok(())
+    }
+
+    /// A refused object can seem missing. Its conditional creation then fails.
+    fn read_pins(&self) -> Result<Pins, StorageError> {
+        let name = self.get_pins_name();
+        if let Some(pins) = skip_damage(self.archive.fetch_value(&name))? {
+            return Ok(pins);
+        }
+        self.archive.update_value(&name, |stored: Option<Pins>| Ok(stored.unwrap_or_default()))?;
+        self.archive.fetch_value(&name)
     }
 }
 
@@ -195,6 +206,25 @@ mod tests {
             Some(CheckpointRef { number: 1, time: Timestamp(3), first_batch: 0 });
         chain.write_index(&Index { oldest_checkpoint, ..Index::default() }).unwrap();
         let mut objects = vec![ExpiredObject { name: name.into(), delete_at: Timestamp(2) }];
+        chain.retain_deletable_objects(&mut objects).unwrap();
+        assert!(objects.is_empty());
+    }
+
+    #[test]
+    fn keeps_a_pinned_segment_while_the_pins_are_refused() {
+        let ([trimmed, lagging, _], archive) = (create_checkpoints(), MemoryArchive::default());
+        let chain = Chain { archive: &archive, group: GroupId(0) };
+        upload_checkpoint(chain, &trimmed);
+        upload_checkpoint(chain, &lagging);
+        let oldest_checkpoint =
+            Some(CheckpointRef { number: 1, time: Timestamp(3), first_batch: 0 });
+        chain.write_index(&Index { oldest_checkpoint, ..Index::default() }).unwrap();
+        let name = lagging.list_segment_objects().next().unwrap().name;
+        let mut objects = vec![ExpiredObject { name, delete_at: Timestamp(2) }];
+        *archive.refused_names.lock() = Some([chain.get_pins_name()].into());
+        let result = chain.retain_deletable_objects(&mut objects);
+        assert!(result.is_err() || objects.is_empty(), "the pinned segment is deletable");
+        *archive.refused_names.lock() = None;
         chain.retain_deletable_objects(&mut objects).unwrap();
         assert!(objects.is_empty());
     }

@@ -1,6 +1,15 @@
 //! An [`Archive`] on S3 or in a directory, through `object_store`.
 
-use std::{io, ops::Range, path::PathBuf, sync::Arc, time::Duration};
+use std::{
+    io,
+    ops::Range,
+    path::PathBuf,
+    sync::{
+        Arc,
+        atomic::{AtomicBool, Ordering},
+    },
+    time::Duration,
+};
 
 use bytes::Bytes;
 use object_store::{
@@ -59,6 +68,7 @@ struct ObjectStoreArchive {
     read_failure: Mutex<Option<String>>,
     /// When the store last answered that an object is missing.
     not_found_at: Mutex<Option<Instant>>,
+    has_reported_refusal_as_missing: AtomicBool,
     /// Held by the one read that contacts the store after a failure.
     probe_lock: Mutex<()>,
     /// `None` only while dropping.
@@ -105,6 +115,7 @@ impl ObjectStoreArchive {
             directory,
             read_failure,
             not_found_at,
+            has_reported_refusal_as_missing: false.into(),
             probe_lock,
             runtime: Some(runtime),
         })
@@ -137,6 +148,7 @@ impl ObjectStoreArchive {
         let has_access =
             is_readable(&self.get_path(MARKER_NAME)?)? || is_readable(&self.get_path(PROBE_NAME)?)?;
         let is_missing = has_access && !is_readable(path)?;
+        self.has_reported_refusal_as_missing.fetch_or(is_missing, Ordering::Relaxed);
         Ok(if is_missing { io::ErrorKind::NotFound } else { io::ErrorKind::PermissionDenied })
     }
 
@@ -305,6 +317,10 @@ impl Archive for ObjectStoreArchive {
             Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(()),
             result => result,
         }
+    }
+
+    fn has_reported_refusal_as_missing(&self) -> bool {
+        self.has_reported_refusal_as_missing.load(Ordering::Relaxed)
     }
 }
 

@@ -25,11 +25,16 @@ pub struct MemoryArchive {
     pub remaining_deletion_count: Mutex<Option<usize>>,
     /// This many of the next calls of `put_object` fail.
     pub failing_upload_count: Mutex<usize>,
+    /// If set, these objects seem missing, like those that S3 refuses without `s3:ListBucket`.
+    pub refused_names: Mutex<Option<BTreeSet<String>>>,
 }
 
 impl MemoryArchive {
     fn get_content(&self, name: &str) -> io::Result<Bytes> {
         self.check_availability()?;
+        if self.refused_names.lock().as_ref().is_some_and(|names| names.contains(name)) {
+            return Err(io::ErrorKind::NotFound.into());
+        }
         Ok(self.objects.lock().get(name).cloned().ok_or(io::ErrorKind::NotFound)?)
     }
 
@@ -74,7 +79,7 @@ impl Archive for MemoryArchive {
 
     fn update_object(&self, name: &str, update: &mut ObjectUpdate<'_>) -> io::Result<()> {
         self.check_availability()?;
-        let stored = self.objects.lock().get(name).cloned();
+        let stored = super::skip_missing(self.get_content(name))?;
         let content = update(stored.clone())?;
         let mut objects = self.objects.lock();
         if objects.get(name) != stored.as_ref() {
@@ -103,6 +108,10 @@ impl Archive for MemoryArchive {
         }
         self.objects.lock().remove(name);
         Ok(())
+    }
+
+    fn has_reported_refusal_as_missing(&self) -> bool {
+        self.refused_names.lock().is_some()
     }
 
     fn has_request_latency(&self) -> bool {

@@ -78,6 +78,11 @@ pub trait Archive: Send + Sync {
     /// Succeeds if the object does not exist.
     fn delete_object(&self, name: &str) -> io::Result<()>;
 
+    /// Returns whether some `NotFound` stood for a refusal, so that its object can exist.
+    fn has_reported_refusal_as_missing(&self) -> bool {
+        false
+    }
+
     /// Returns false if a request takes less time than the start of a thread.
     fn has_request_latency(&self) -> bool {
         true

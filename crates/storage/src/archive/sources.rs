@@ -147,6 +147,10 @@ impl Archive for SourceArchive {
         Err(ErrorKind::ReadOnlyFilesystem.into())
     }
 
+    fn has_reported_refusal_as_missing(&self) -> bool {
+        self.get_archive().is_ok_and(Archive::has_reported_refusal_as_missing)
+    }
+
     fn has_request_latency(&self) -> bool {
         self.archive.as_ref().is_ok_and(|archive| archive.has_request_latency())
     }
