@@ -14,8 +14,7 @@ With only these checks, one run still added a batch to the earlier backup. A sha
 
 **Cost.** A few reads of 256 bytes for each job, and none in a bucket. After damage to the latest batch, the jobs report an error until the next one.
 
-**What remains.** A check and a write are two operations on a path, so a mount during a deletion or an upload can still change the earlier backup. The search for the
-chain's end accepts a second history whose clocks are behind the last batch. Closing both needs an id of the history in every object's name, which was not built.
+**What remains.** A check and a write are two operations on a path, so a mount during a deletion or an upload can still change the earlier backup. Closing that needs
+the [id of the history](bug-second-history-replaces-backup.md) in every object's name, or writes relative to an open directory. Neither was built.
 
-**Tests.** `a_leader_leaves_the_index_of_another_history_in_its_directory_unchanged` and `only_a_batch_that_follows_an_earlier_history_is_misplaced`. The expected failure is
-`reinstalled_nodes_whose_clocks_are_behind_do_not_replace_the_backup`.
+**Tests.** `a_leader_leaves_the_index_of_another_history_in_its_directory_unchanged` and `only_a_batch_that_follows_an_earlier_history_is_misplaced`.

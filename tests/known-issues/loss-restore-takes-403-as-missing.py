@@ -1,7 +1,7 @@
 """A restore has every record that the backup holds or fails, also if S3 refuses some requests.
 
 The source answers 403 for a missing object, as without s3:ListBucket. During `init`, it also
-answers 403 for the batches of one shard that follow the last `backup wait`, as it can while a new
+answers 403 for the batches of every group that follow the last `backup wait`, as it can while a new
 IAM policy propagates. Control: it refuses none.
 """
 
@@ -41,9 +41,7 @@ def check_restore(is_control: bool) -> Result:
         cluster.delete_cluster()
         if not is_control:
             archive.refused_paths = frozenset(
-                path
-                for path in archive.objects.keys() - confirmed_paths
-                if "/backup/shard-0/batches/" in path
+                path for path in archive.objects.keys() - confirmed_paths if "/batches/" in path
             )
         result = cluster.init_cluster("--restore-from", ARCHIVE_URL, *ARCHIVE_OPTIONS, "--resume")
         archive.refused_paths = frozenset()

@@ -47,7 +47,7 @@ pub(crate) struct CheckpointRef {
     pub first_batch: u64,
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct BatchHeader {
     pub number: u64,
     /// The number of the first batch of this run.
@@ -63,6 +63,13 @@ pub(crate) struct BatchHeader {
     /// Of the group's membership. A leader with a lower one has an abandoned history.
     #[serde(default, with = "tailfold_protocol::version::since_v4")]
     pub override_count: u32,
+    /// The ids of the history that began this backup, and of the one that wrote this batch. They
+    /// differ after an override from a replica without entries, which can be discarded later.
+    #[serde(default, with = "tailfold_protocol::version::since_v4")]
+    pub history_ids: Option<[Timestamp; 2]>,
+    /// A time that the backups of all groups had reached before this upload.
+    #[serde(default, with = "tailfold_protocol::version::since_v4")]
+    pub common_end: Option<Timestamp>,
 }
 
 impl BatchHeader {
@@ -91,6 +98,8 @@ impl BatchHeader {
             checkpoint,
             restorable_period,
             override_count,
+            history_ids: previous.and_then(|batch| batch.history_ids),
+            common_end: None,
         };
         if let Some(checkpoint) = header.get_base_checkpoint() {
             let was_restorable =

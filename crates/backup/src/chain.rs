@@ -80,6 +80,8 @@ pub(crate) struct ChainEnd {
 /// The beginning of a leader's history in this cluster.
 #[derive(Clone, Copy)]
 pub(crate) struct HistoryStart {
+    /// `None` if it began before format version 4.
+    pub id: Option<Timestamp>,
     /// Of the first entry, or the default if that is unknown.
     pub time: Timestamp,
     /// The leader's current count.
@@ -89,7 +91,13 @@ pub(crate) struct HistoryStart {
 impl HistoryStart {
     /// An override can continue from a replica that has no entry.
     fn excludes_batch(self, batch: &BatchHeader) -> bool {
-        batch.time < self.time && batch.override_count >= self.override_count
+        // A run without a checkpoint repeats the period of an earlier one.
+        let own_period = batch.get_base_checkpoint().and(batch.restorable_period);
+        let is_other_history = match batch.history_ids.zip(self.id) {
+            Some((ids, id)) => !ids.contains(&id),
+            None => own_period.map_or(batch.time, |period| period.start) < self.time,
+        };
+        is_other_history && batch.override_count >= self.override_count
     }
 }
 

@@ -61,6 +61,11 @@ impl CommonPeriod {
         own
     }
 
+    /// Returns the latest time that all groups were seen to cover.
+    pub fn get_end(&self) -> Option<Timestamp> {
+        self.end
+    }
+
     /// Returns the latest common time while the latest periods have none.
     pub fn get_outdated_end(&self) -> Option<Timestamp> {
         self.end.filter(|_| self.is_empty)

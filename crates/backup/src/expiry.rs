@@ -177,7 +177,6 @@ mod tests {
         let start = Timestamp(if number < 20 { 5 } else { 195 });
         BatchHeader {
             number,
-            override_count: 0,
             run_start: if number > 10 { 11 } else { 0 },
             position: Default::default(),
             time,
@@ -187,6 +186,7 @@ mod tests {
                 first_batch: restorable_number,
             }),
             restorable_period: Some(Period { start, end }),
+            ..BatchHeader::default()
         }
     }
 

@@ -230,7 +230,14 @@ impl RestorePlan {
         shard_count: u32,
         requested_time: Option<Timestamp>,
     ) -> Result<Self, RestoreError> {
-        let coverages = Coverage::read_all_coverages(archive, shard_count)?;
+        let mut coverages = Coverage::read_all_coverages(archive, shard_count)?;
+        // Only the other groups' batches show that the last ones of a group are refused.
+        let common_ends = coverages.iter().filter_map(|coverage| coverage.last.common_end);
+        let common_end = common_ends.max().filter(|_| archive.has_reported_refusal_as_missing());
+        // A source that still runs can have uploaded between the reads of two groups.
+        if coverages.iter().any(|coverage| Some(coverage.period.end) < common_end) {
+            coverages = Coverage::read_all_coverages(archive, shard_count)?;
+        }
         let times = coverages.iter().map(|coverage| coverage.last.time);
         let source_time = times.max().expect("there is a metadata group");
         let requested = requested_time.unwrap_or(source_time);
@@ -246,7 +253,8 @@ impl RestorePlan {
         }
         // The lost batches can hold what `backup wait` has confirmed.
         let is_truncated = |coverage: &&Coverage<'_>| {
-            coverage.last.number + 1 < coverage.batch_count && coverage.period.end <= time
+            (coverage.last.number + 1 < coverage.batch_count && coverage.period.end <= time)
+                || Some(coverage.period.end) < common_end
         };
         if requested_time.is_none()
             && let Some(Coverage { chain, last, .. }) = coverages.iter().find(is_truncated)
@@ -397,7 +405,6 @@ mod tests {
         for (number, checkpoint_number) in (0..).zip([0, 0, 0, 0, 1]) {
             let header = BatchHeader {
                 number,
-                override_count: 0,
                 run_start: number / 2 * 2,
                 position: Default::default(),
                 time: Timestamp(10 * number as i64 + 10),
@@ -407,6 +414,7 @@ mod tests {
                     first_batch: 2 * checkpoint_number,
                 }),
                 restorable_period: Some(Period { start: Timestamp(10), end: Timestamp(20) }),
+                ..BatchHeader::default()
             };
             chain
                 .archive
@@ -418,6 +426,44 @@ mod tests {
             restore.map(|restore| (restore.time.0, restore.checkpoint.number)),
             Some((40, 1))
         );
+    }
+
+    #[test]
+    fn a_refusal_of_batches_that_another_group_has_seen_fails_the_plan() {
+        let archive = MemoryArchive::default();
+        let [shard, metadata] =
+            [GroupId(0), GroupId::METADATA].map(|group| Chain { archive: &archive, group });
+        for chain in [shard, metadata] {
+            let checkpoint = crate::object::encode_frame(&StoredCheckpoint::default());
+            chain.archive.insert_object(&chain.get_checkpoint_name(0), checkpoint).unwrap();
+            // Batch N ends at time 10 N + 10.
+            for number in 0..4 {
+                let time = Timestamp(10 * number as i64 + 10);
+                let header = BatchHeader {
+                    number,
+                    time,
+                    checkpoint: Some(CheckpointRef {
+                        number: 0,
+                        time: Timestamp(5),
+                        first_batch: 0,
+                    }),
+                    restorable_period: Some(Period { start: Timestamp(5), end: time }),
+                    common_end: Some(Timestamp(time.0 - 10)),
+                    ..BatchHeader::default()
+                };
+                let object = encode_batch(&header, &[]);
+                chain.archive.insert_object(&chain.get_batch_name(number), object).unwrap();
+            }
+        }
+        let plan_restore =
+            |time| RestorePlan::plan_restore(&archive, 1, time).map(|plan| plan.time);
+        *archive.refused_names.lock() = Some(Default::default());
+        assert_eq!(plan_restore(None).unwrap(), Timestamp(40));
+        *archive.refused_names.lock() =
+            Some([2, 3].map(|number| shard.get_batch_name(number)).into());
+        let error = plan_restore(None).unwrap_err().to_string();
+        assert!(error.contains(&shard.get_batch_name(2)), "{error}");
+        assert_eq!(plan_restore(Some(Timestamp(20))).unwrap(), Timestamp(20));
     }
 
     #[test]
@@ -442,7 +488,7 @@ mod tests {
                     time,
                     checkpoint,
                     restorable_period,
-                    override_count: 0,
+                    ..BatchHeader::default()
                 };
                 let chain = Chain { archive: &archive, group };
                 chain

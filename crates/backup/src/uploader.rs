@@ -11,6 +11,7 @@ use std::{
 use tailfold_protocol::{
     GroupId, LogIndex, MonotonicTime, Now, Term, Timestamp,
     backup::{BackupRequest, BackupStatus, DamagedObject, Period, REPLACED_HISTORY_ERROR},
+    history::HistoryOrigin,
     memory::MemoryCharge,
     version::FormatVersion,
 };
@@ -55,6 +56,7 @@ pub struct BackupTick<'a> {
     pub clock_time: Timestamp,
     /// Of the group's membership. A restore increases that of each shard.
     pub override_count: u32,
+    pub history_origin: HistoryOrigin,
     /// The time of the group's first entry in this cluster, if it is known.
     pub first_entry_time: Option<Timestamp>,
     pub active_version: FormatVersion,
@@ -75,7 +77,8 @@ pub struct BackupTick<'a> {
 impl BackupTick<'_> {
     fn get_history_start(&self) -> HistoryStart {
         let time = self.first_entry_time.unwrap_or_default();
-        HistoryStart { time, override_count: self.override_count }
+        let id = self.history_origin.get_history_id();
+        HistoryStart { id, time, override_count: self.override_count }
     }
 
     fn is_overridden_by(&self, batch: BatchHeader) -> bool {
@@ -307,6 +310,10 @@ impl Uploader {
             tick.node.lock_state().stalled_at = Some(now);
         }
         let mut actions = BackupActions::default();
+        // Without its id, this leader would accept the backup of any history.
+        if tick.history_origin == HistoryOrigin::Pending {
+            return BackupActions { should_advance_time: true, ..actions };
+        }
         if let Some(batch) = self.last_batch.filter(|batch| tick.is_overridden_by(*batch)) {
             // The survivor of an override would depose this leader, so one that responds has lost its
             // history. If a copy of it still uploads, it has taken the next number by now.
@@ -446,6 +453,11 @@ impl Uploader {
         let mut header = BatchHeader::new(number, previous, continues_run, last, checkpoint);
         if tick.active_version >= FormatVersion::V4 || tick.is_overridden_by(header) {
             header.override_count = tick.override_count;
+        }
+        if tick.active_version >= FormatVersion::V4 {
+            let first_id = header.history_ids.map(|[first_id, _]| first_id);
+            header.history_ids = start.id.map(|id| [first_id.unwrap_or(id), id]);
+            header.common_end = node.lock_state().common_period.get_end();
         }
         self.maintenance.record_entries(entries.iter().map(StampedEntry::get_size_bytes).sum());
         // Otherwise the node's probe suffices.

@@ -274,15 +274,7 @@ mod tests {
                 registration: None,
                 shard_count: 1,
             };
-            let last = BatchHeader {
-                number,
-                run_start: 0,
-                position: Default::default(),
-                time: Timestamp(0),
-                checkpoint: None,
-                restorable_period: None,
-                override_count: 0,
-            };
+            let last = BatchHeader { number, ..BatchHeader::default() };
             let mut verifier = Verifier::new(last);
             let result = verifier.verify_objects(&context, 1);
             let damaged_count = verifier.result.damaged_objects.len();

@@ -22,6 +22,7 @@ use tailfold_protocol::{
     access::{Action, Scope},
     cluster::ClusterMap,
     codec::{decode_stored, decode_value, encode_stored, encode_stored_in},
+    history::HistoryOrigin,
     limits::MAX_MODULE_BYTES,
     message::{Message, Request, Response},
     metadata::{AdminLogRecord, Change, MetadataRequest, MetadataResponse},
@@ -384,6 +385,10 @@ impl Service for Metadata {
 
     fn get_backup_time(&self) -> Option<Timestamp> {
         self.state.has_unique_times().then_some(self.state.time)
+    }
+
+    fn get_history_origin(&self) -> HistoryOrigin {
+        self.state.origin
     }
 
     fn is_superseded(&self, map: &ClusterMap, _group: GroupId, override_count: u32) -> bool {

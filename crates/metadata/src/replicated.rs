@@ -8,6 +8,7 @@ use tailfold_protocol::{
     Digest, Error, InputOffset, Timestamp, WorkloadIndex,
     cluster::ClusterMap,
     codec::{decode_stored, encode_value},
+    history::HistoryOrigin,
     metadata::{Change, ChangeResult, ExpectedState, RedriveSummary},
     records::InputRecord,
     version::{FormatVersion, since_v4},
@@ -69,6 +70,8 @@ pub struct ReplicatedState {
     /// Oldest first. Each is kept for at least the lifetime of idempotency keys.
     #[serde(default, with = "since_v4")]
     completed_changes: VecDeque<CompletedChange>,
+    #[serde(default, with = "since_v4")]
+    pub(crate) origin: HistoryOrigin,
     /// The results of changes without an expected state, which version 3 cannot store. Only reads
     /// use them, because replicas differ in them.
     #[serde(skip)]
@@ -113,7 +116,10 @@ impl ReplicatedState {
     ) -> Result<Outcome, Error> {
         match command {
             Command::Initialize(map) => {
-                self.metadata.get_or_insert_with(|| MetadataState::new(map));
+                if self.metadata.is_none() {
+                    self.origin = HistoryOrigin::new(map.active_version);
+                    self.metadata = Some(MetadataState::new(map));
+                }
             }
             Command::Change { change_id, actor, time, change, expected } => {
                 self.advance_time(time, store);
@@ -133,6 +139,7 @@ impl ReplicatedState {
 
     fn advance_time(&mut self, time: Timestamp, store: &mut GroupStore) {
         self.time = time.max(Timestamp(self.time.0 + i64::from(self.has_unique_times())));
+        self.origin.record_entry(self.time);
         // The horizon stays at the start of time, so that nothing is trimmed.
         store.set_times(self.time, Timestamp(0), Timestamp(0));
     }
@@ -229,6 +236,7 @@ impl ReplicatedState {
         let description =
             format!("restored the cluster from its backup as of {time}, and revoked every token");
         self.append_admin_record("admin", &description, store);
+        self.origin = HistoryOrigin::new(map.active_version);
         let metadata = self.metadata.as_mut().expect("a backup starts after the initialization");
         metadata.map = map.clone();
         metadata.override_count

@@ -5,7 +5,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::{OutputSequence, Timestamp};
+use crate::{OutputSequence, Timestamp, version::FormatVersion};
 
 const NONCE_BITS: u32 = 20;
 
@@ -19,6 +19,39 @@ impl BranchId {
     pub fn create_successor(self, time: Timestamp, nonce: u32) -> Self {
         let time_ms = (time.get_unsigned_micros() / 1000).max((self.0 >> NONCE_BITS) + 1);
         Self(time_ms << NONCE_BITS | u64::from(nonce >> (u32::BITS - NONCE_BITS)))
+    }
+}
+
+/// How a group's history began in this cluster. Nodes that are installed again from the directories
+/// of `init` have the same cluster id, so only this tells the backup their history from the earlier one.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub enum HistoryOrigin {
+    /// It began before format version 4.
+    #[default]
+    Unknown,
+    /// It begins with the next stamped entry.
+    Pending,
+    FirstEntry(Timestamp),
+}
+
+impl HistoryOrigin {
+    /// For a group that is created or restored in `active_version`.
+    pub fn new(active_version: FormatVersion) -> Self {
+        if active_version >= FormatVersion::V4 { Self::Pending } else { Self::Unknown }
+    }
+
+    pub fn record_entry(&mut self, time: Timestamp) {
+        if *self == Self::Pending {
+            *self = Self::FirstEntry(time);
+        }
+    }
+
+    /// Returns the time of the first entry, which serves as the id.
+    pub fn get_history_id(self) -> Option<Timestamp> {
+        match self {
+            Self::FirstEntry(time) => Some(time),
+            Self::Unknown | Self::Pending => None,
+        }
     }
 }
 

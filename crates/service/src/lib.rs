@@ -13,6 +13,7 @@ use tailfold_protocol::{
     backup::Period,
     cluster::ClusterMap,
     codec::DecodeError,
+    history::HistoryOrigin,
     machine::{Executor, Network},
     message::Message,
     metadata::Change,
@@ -182,6 +183,8 @@ pub trait Service: Send {
     /// Returns the time of the last applied entry, which increases with each one. `None` before
     /// format version 2, which has no backup.
     fn get_backup_time(&self) -> Option<Timestamp>;
+
+    fn get_history_origin(&self) -> HistoryOrigin;
 
     /// Returns the time of the cluster's first entry, if the service still knows it. `origin` is the
     /// restored time, or 0 for a cluster that started empty.

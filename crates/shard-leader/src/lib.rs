@@ -37,6 +37,7 @@ use tailfold_flow_control::{ApplicationCharges, Isolation};
 use tailfold_protocol::{
     AppId, ConnectionId, GroupId, LogIndex, MonotonicTime, Timestamp,
     cluster::ClusterMap,
+    history::HistoryOrigin,
     memory::MemoryCharge,
     message::{Message, Request},
     version::FormatVersion,
@@ -157,6 +158,10 @@ impl Service for Shard {
 
     fn get_backup_time(&self) -> Option<Timestamp> {
         (self.state.active_version >= FormatVersion::V2).then_some(self.state.time)
+    }
+
+    fn get_history_origin(&self) -> HistoryOrigin {
+        self.state.history.origin
     }
 
     fn find_first_entry_time(&self, origin: Timestamp) -> Option<Timestamp> {

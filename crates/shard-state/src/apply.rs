@@ -9,6 +9,7 @@ use tailfold_protocol::{
     codec::{decode_prefix, decode_sequence_in, read_version_marker},
     deployment::MigrationVerdict,
     effect::{EncodedCause, InputCause},
+    history::HistoryOrigin,
     input_digest::InputDigest,
     kafka::{KafkaCommand, KafkaResponse},
     origin::InputOrigin,
@@ -269,6 +270,10 @@ impl ShardState {
     fn advance_time(&mut self, proposed: Timestamp, is_confirmed: bool, store: &mut GroupStore) {
         let time = compute_entry_time(self.time, proposed);
         self.time_jumps.record_entry(self.time, time, is_confirmed);
+        if self.time == Timestamp::default() {
+            self.history.origin = HistoryOrigin::new(self.active_version);
+        }
+        self.history.origin.record_entry(time);
         self.time = time;
         self.producers.expire_sessions(self.time);
         self.expire_kafka_entries();

@@ -17,7 +17,7 @@ use std::{collections::VecDeque, iter::once, ops::Range};
 use serde::{Deserialize, Serialize};
 use tailfold_protocol::{
     Error, GroupId, InputOffset, OutputSequence, Timestamp,
-    history::{BranchId, Epoch, OutputPosition},
+    history::{BranchId, Epoch, HistoryOrigin, OutputPosition},
     records::{KeyedOutput, KeyedOutputBatch},
     replication::ReplicaId,
     shard::{ShardResponse, SubscriptionStart},
@@ -42,6 +42,8 @@ pub struct Lineage {
     /// The times between the last entry of each recent leader and the first of its successor. The
     /// inputs that a rewind lost were stamped in such a gap.
     time_gaps: VecDeque<Range<Timestamp>>,
+    #[serde(default, with = "tailfold_protocol::version::since_v4")]
+    pub origin: HistoryOrigin,
 }
 
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]

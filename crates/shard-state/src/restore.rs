@@ -14,6 +14,7 @@ use std::time::Duration;
 use tailfold_protocol::{
     AppId, Timestamp,
     cluster::ClusterMap,
+    history::HistoryOrigin,
     restore_pause::{RestorePause, RestorePhase},
     version::FormatVersion,
 };
@@ -36,6 +37,7 @@ impl ShardState {
             let restored_time = self.restore_pause.unwrap_or(pause).restored_time;
             self.restore_pause = Some(RestorePause { restored_time, phase: RestorePhase::Paused });
         }
+        self.history.origin = HistoryOrigin::new(self.active_version);
         self.history.get_override_count() + 1
     }
 

@@ -35,7 +35,7 @@ fn build_header(number: u64) -> BatchHeader {
         time,
         checkpoint: Some(CheckpointRef { number: 0, time: Timestamp(0), first_batch: 0 }),
         restorable_period: Some(Period { start: Timestamp(0), end: time }),
-        override_count: 0,
+        ..BatchHeader::default()
     }
 }
 
@@ -79,6 +79,7 @@ impl Leader {
             cluster_time: time,
             clock_time: time,
             override_count: 0,
+            history_origin: Default::default(),
             first_entry_time: None,
             active_version: FormatVersion::LATEST,
             restore_window: Duration::from_hours(1),
@@ -176,13 +177,43 @@ fn a_leader_leaves_the_index_of_another_history_in_its_directory_unchanged() {
 
 #[test]
 fn only_a_batch_that_follows_an_earlier_history_is_misplaced() {
-    for (start_time, expected) in [(0, false), (3, true)] {
+    for (start_time, expected) in [(0, false), (1, true), (3, true)] {
         let archive = MemoryArchive::default();
         let chain = Chain { archive: &archive, group: GroupId(0) };
         [0, 1, 2, 7].into_iter().for_each(|number| write_batch(chain, build_header(number)));
-        let start = HistoryStart { time: Timestamp(start_time), override_count: 0 };
+        let start = HistoryStart { id: None, time: Timestamp(start_time), override_count: 0 };
         assert_eq!(chain.delete_misplaced_batch(7, start).unwrap(), expected);
         assert_eq!(chain.read_header(7).unwrap().is_none(), expected);
         assert_eq!(chain.find_end_from(8, start).is_err(), expected);
     }
+}
+
+/// Returns whether a leader continues a backup whose only batch is `header`.
+fn continues_backup(header: BatchHeader, start: HistoryStart) -> bool {
+    let archive = MemoryArchive::default();
+    let chain = Chain { archive: &archive, group: GroupId(0) };
+    write_batch(chain, header);
+    chain.find_end_from(0, start).is_ok()
+}
+
+#[test]
+fn only_its_own_history_or_an_override_continues_a_backup() {
+    // An override has continued from a replica without entries.
+    let history_ids = Some([Timestamp(10), Timestamp(20)]);
+    let header = BatchHeader { history_ids, override_count: 1, ..build_header(0) };
+    for (id, override_count, expected) in
+        [(20, 1, true), (10, 0, true), (5, 0, false), (15, 1, false), (30, 2, true)]
+    {
+        let start = HistoryStart { id: Some(Timestamp(id)), time: Timestamp(0), override_count };
+        assert_eq!(continues_backup(header, start), expected, "id={id}");
+    }
+}
+
+#[test]
+#[should_panic(expected = "the second history continues the backup")]
+fn a_history_whose_clocks_precede_a_backup_of_release_0_3_does_not_continue_it() {
+    let restorable_period = Some(Period { start: Timestamp(10), end: Timestamp(20) });
+    let header = BatchHeader { time: Timestamp(20), restorable_period, ..build_header(0) };
+    let start = HistoryStart { id: None, time: Timestamp(5), override_count: 0 };
+    assert!(!continues_backup(header, start), "the second history continues the backup");
 }

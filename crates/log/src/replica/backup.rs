@@ -99,6 +99,7 @@ impl ReplicaBackup {
             cluster_time: lane.get_time_floor(),
             clock_time: readings.compute_certain_time().unwrap_or(lane.now.wall),
             override_count: raft.get_membership().version.override_count,
+            history_origin: service.get_history_origin(),
             first_entry_time: service
                 .find_first_entry_time(lane.node.storage.get_restore_time().unwrap_or_default()),
             shard_count: lane.map.shards.len() as u32,

@@ -473,15 +473,22 @@ fn nodes_that_are_reinstalled_during_an_outage_do_not_replace_the_backup() {
 }
 
 #[test]
-#[should_panic(expected = "the empty history has replaced the backup")]
 fn reinstalled_nodes_whose_clocks_are_behind_do_not_replace_the_backup() {
-    let mut simulation = start_simulation(|_| ());
-    let bucket = Bucket::new(simulation.reinstall_log_nodes_with(true, 2 * MAX_STALL), 0);
-    let expected_time = prepare_restore(&bucket, None).unwrap().config.time;
-    simulation.run_for(2 * MAX_STALL).unwrap();
-    let bucket = Bucket::new(simulation.get_bucket().copy_objects(), 0);
-    let time = prepare_restore(&bucket, None).unwrap().config.time;
-    assert_eq!(time, expected_time, "the empty history has replaced the backup");
+    // The second history starts before the first one, or during it.
+    for duration in [Duration::ZERO, 2 * MAX_STALL] {
+        let mut simulation = start_simulation(|_| ());
+        simulation.run_for(duration).unwrap();
+        let expected = simulation.reinstall_log_nodes_with(true, 2 * MAX_STALL);
+        simulation.run_for(2 * MAX_STALL).unwrap();
+        let mut actual = simulation.get_bucket().copy_objects();
+        actual.retain(|name, content| {
+            name.contains("/backup/") && expected.get(name) != Some(content)
+        });
+        assert_eq!(actual.keys().next(), None, "the empty history has changed the backup");
+        let bucket = Bucket::new(simulation.get_bucket().copy_objects(), 0);
+        let expected_time = prepare_restore(&Bucket::new(expected, 0), None).unwrap().config.time;
+        assert_eq!(prepare_restore(&bucket, None).unwrap().config.time, expected_time);
+    }
 }
 
 impl Simulation {
