@@ -267,6 +267,14 @@ impl LocalCluster {
         let map = block_on(client.register_node(id, &spec.advertised_address, &spec.zone))?;
         let mut config = self.directory.add_node(&spec, &map)?;
         config.address_overrides.clone_from(&self.client_config.node.address_overrides);
+        // Only log nodes dial agents, so the client has no address of a moved one.
+        for NodeProcess { config: peer, .. } in self.nodes.values() {
+            if (role, peer.id.role) == (Role::Log, Role::Agent)
+                && peer.listen_address != peer.advertised_address
+            {
+                config.address_overrides.insert(peer.id, peer.listen_address.clone());
+            }
+        }
         config.save()?;
         self.nodes.insert(id, NodeProcess::new(config));
         self.start_node(id, &[])?;

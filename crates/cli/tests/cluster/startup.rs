@@ -141,6 +141,23 @@ async fn dev_reopens_its_directory_after_a_gateway_is_removed() -> Result<()> {
     Ok(())
 }
 
+#[tokio::test(flavor = "multi_thread")]
+async fn a_log_node_that_dev_adds_reaches_the_moved_agents() -> Result<()> {
+    let _permit = acquire_cluster_permit().await;
+    let directory = tempfile::tempdir()?;
+    let path = directory.path();
+    let (mut dev, _) = start_dev(path, "--agents 1 --log-nodes 1").await?;
+    send_signal(dev.id().context("dev exited")?, Signal::TERM)?;
+    dev.wait().await?;
+
+    let mut ports = PortAllocator::new(None);
+    let base_port = ports.allocate_address()?.port();
+    let (_dev, _) = start_dev(path, &format!("--log-nodes 4 --base-port {base_port}")).await?;
+    run_json_command(&format!("node drain log-0 --cluster {}", path.display())).await?;
+    ensure!(process_input(path).await? == 0);
+    Ok(())
+}
+
 #[tokio::test]
 async fn dev_refuses_a_cluster_of_other_machines() -> Result<()> {
     let directory = tempfile::tempdir()?;
