@@ -16,7 +16,7 @@ from urllib.parse import urlsplit
 import pytest
 from conftest import COUNTER_MODULE, wait_until
 
-from tailfold import Client, Record, TailfoldError
+from tailfold import Client, Record, TailfoldError, _client
 
 
 class BreakingProxy(socketserver.ThreadingTCPServer):
@@ -181,6 +181,26 @@ def test_an_idle_subscription_survives_any_number_of_gateway_restarts() -> None:
     with serve_failing_stream("unavailable: the gateway is stopping") as url:
         batches = Client(url, "token", timeout_s=1).subscribe("app")
         assert len(list(itertools.islice(batches, 100))) == 100
+
+
+CUT_OFF_MESSAGE = "unavailable: the gateway is cut off from a shard; reconnect to another gateway"
+
+
+def test_an_idle_subscription_survives_gateways_that_are_cut_off_in_turn(
+    monkeypatch: pytest.MonkeyPatch,
+) -> None:
+    # Each stream lasts 40 s.
+    monkeypatch.setattr(_client, "monotonic", itertools.count(step=40).__next__)
+    with serve_failing_stream(CUT_OFF_MESSAGE) as url:
+        batches = Client(url, "token", timeout_s=1).subscribe("app")
+        assert len(list(itertools.islice(batches, 100))) == 100
+
+
+def test_a_subscription_fails_while_its_only_gateway_is_cut_off() -> None:
+    with serve_failing_stream(CUT_OFF_MESSAGE) as url:
+        batches = Client(url, "token", timeout_s=0.1).subscribe("app")
+        with pytest.raises(TailfoldError, match="cut off"):
+            list(itertools.islice(batches, 100))
 
 
 def test_a_late_attempt_of_resume_does_not_end_a_later_pause(

@@ -17,7 +17,7 @@ from ._appends import Appender, AppendResult, encode_line
 from ._calls import call_workload
 from ._errors import BatchError, TailfoldError
 from ._producer import Producer
-from ._transport import Backoff, ReadBackoff, Transport, parse_lines
+from ._transport import ATTEMPT_TIMEOUT_S, Backoff, ReadBackoff, Transport, parse_lines
 from ._types import (
     CallResult,
     Fault,
@@ -45,7 +45,10 @@ _MAX_FAILING_STREAM_DURATION_S = 60.0
 def _is_read_failure(error: TailfoldError, stream_duration_s: float) -> bool:
     """Returns whether a stream that ended with `error` may have been unreadable from its start."""
     is_interruption = error.code == "connection_failed" or "gateway is stopping" in str(error)
-    return not is_interruption and stream_duration_s < _MAX_FAILING_STREAM_DURATION_S
+    # A gateway that is cut off ends its streams within seconds.
+    is_cut_off = "reconnect to another gateway" in str(error)
+    max_duration_s = ATTEMPT_TIMEOUT_S if is_cut_off else _MAX_FAILING_STREAM_DURATION_S
+    return not is_interruption and stream_duration_s < max_duration_s
 
 
 # A deployment's dry run or a redrive can read every workload of the application.
