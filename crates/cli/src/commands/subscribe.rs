@@ -1,6 +1,9 @@
 //! `tailfold subscribe`: prints an application's outputs and keeps a cursor to resume from.
 
-use std::path::{Path, PathBuf};
+use std::{
+    io::ErrorKind,
+    path::{Path, PathBuf},
+};
 
 use anyhow::Context;
 use tailfold_client::{Cursor, Start, SubscribeOptions};
@@ -45,12 +48,9 @@ pub struct Arguments {
 }
 
 pub async fn run_command(arguments: Arguments) -> anyhow::Result<()> {
-    let saved_cursor = arguments
-        .cursor_file
-        .as_deref()
-        .filter(|path| path.exists())
-        .map(read_cursor)
-        .transpose()?;
+    let cursor_file = arguments.cursor_file.map(resolve_links).transpose()?;
+    let saved_cursor =
+        cursor_file.as_deref().filter(|path| path.exists()).map(read_cursor).transpose()?;
     let start = match (arguments.cursor.or(saved_cursor), arguments.latest) {
         (Some(cursor), _) => Start::Cursor(cursor),
         (None, true) => Start::Latest,
@@ -84,7 +84,7 @@ pub async fn run_command(arguments: Arguments) -> anyhow::Result<()> {
     loop {
         // The cursor is saved after its outputs are printed, so a crash can repeat but not lose one.
         printer.write_cursor(&cursor);
-        if let Some(path) = &arguments.cursor_file {
+        if let Some(path) = &cursor_file {
             deliver_lines(&printer.take_lines())?;
             files::replace_file(path, &format!("{cursor:#}\n"))?;
         } else {
@@ -113,6 +113,18 @@ pub async fn run_command(arguments: Arguments) -> anyhow::Result<()> {
                 next_batch = subscription.try_next_batch().unwrap_or(None);
             }
         }
+    }
+}
+
+/// Returns the file that `path` refers to, which need not exist yet. Replacing a symbolic link itself
+/// would leave its target stale.
+fn resolve_links(path: PathBuf) -> anyhow::Result<PathBuf> {
+    match path.canonicalize() {
+        Err(error) if error.kind() == ErrorKind::NotFound => match path.read_link() {
+            Ok(target) => resolve_links(path.with_file_name(target)),
+            Err(_) => Ok(path),
+        },
+        result => result.with_context(|| format!("cannot resolve cursor_file={}", path.display())),
     }
 }
 

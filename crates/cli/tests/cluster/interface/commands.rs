@@ -105,6 +105,20 @@ async fn appends_to_many_workloads_and_resumes_a_subscription() {
 }
 
 #[tokio::test]
+async fn saves_the_cursor_in_the_target_of_a_symbolic_link() {
+    let fixture = Fixture::start().await;
+    let target = fixture.write_file("target", "");
+    std::fs::remove_file(&target).unwrap();
+    std::os::unix::fs::symlink("target", target.with_file_name("link")).unwrap();
+    for (data, path) in [("a", "link"), ("b", "target"), ("c", "link"), ("d", "target")] {
+        fixture.append(data).await;
+        fixture.wait_until_processed().await;
+        let command = format!("subscribe echo --no-follow --cursor-file {path}");
+        assert_eq!(fixture.run_command(&command, "").await.get_text(), format!("m1\t{data}\n"));
+    }
+}
+
+#[tokio::test]
 async fn refuses_a_cursor_of_another_key_prefix() {
     let fixture = Fixture::start().await;
     fixture.append("outside the prefix").await;
