@@ -28,3 +28,8 @@ file has passed the check, and is continued without another. `continues_an_uncha
 
 A pipe or a longer file has no such hash and is still refused, because a refusal is less harmful than a duplicate.
 `continues_a_longer_file_whose_prefix_another_has_used` is the expected failure.
+
+**No fix for a file in which every workload key has changed**, as when a spreadsheet removes leading zeros. Importing `[x]` and then `[y]`
+sends the same requests whether `y` is the corrected `x` or another merchant's file, and the manual permits the latter. Comparing payloads
+does not separate them: two merchants can have equal records, and with `--key-field` the payload changes with the key.
+`saves_nothing_after_every_workload_key_has_changed` is the expected failure.

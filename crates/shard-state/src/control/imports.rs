@@ -5,7 +5,7 @@ use std::collections::VecDeque;
 
 use serde::{Deserialize, Serialize};
 use tailfold_protocol::{
-    InputOffset, Timestamp,
+    Timestamp,
     import::{ImportRef, ImportStatus},
 };
 
@@ -20,49 +20,46 @@ pub(super) type Imports = VecDeque<Import>;
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub(super) struct Import {
     id: u64,
+    /// That of the first run, which may have saved records in any shard.
     started_at: Timestamp,
-    /// That of the first record's workload at `started_at`.
-    input_tail: InputOffset,
     file_hash: Option<u64>,
 }
 
 impl ShardState {
     pub fn get_import_status(&self, import: &ImportRef) -> ImportStatus {
         self.find_import(import).map_or_else(ImportStatus::default, |found| ImportStatus {
-            is_expired: self.may_have_saved(import, &found) && found.started_at < self.key_expiry,
+            is_expired: found.started_at < self.key_expiry,
             file_hash: found.file_hash,
         })
     }
 
     pub(crate) fn record_import(&mut self, import: &ImportRef, file_hash: Option<u64>) {
-        let earlier = self.find_import(import).filter(|found| self.may_have_saved(import, found));
-        let (started_at, input_tail) = earlier.map_or_else(
-            || (self.time, self.get_input_tail(import)),
-            |earlier| (earlier.started_at, earlier.input_tail),
-        );
+        let started_at = self.find_import(import).map_or(self.time, |earlier| earlier.started_at);
         let imports = &mut self.get_control_mut(import.app).imports;
         imports.retain(|other| other.id != import.id);
-        imports.push_back(Import { id: import.id, started_at, input_tail, file_hash });
+        imports.push_back(Import { id: import.id, started_at, file_hash });
         imports.drain(..imports.len().saturating_sub(MAX_IMPORT_COUNT));
     }
 
     fn find_import(&self, import: &ImportRef) -> Option<Import> {
         self.find_control(import.app)?.imports.iter().find(|other| other.id == import.id).copied()
     }
-
-    fn may_have_saved(&self, import: &ImportRef, found: &Import) -> bool {
-        self.get_input_tail(import) > found.input_tail
-    }
-
-    fn get_input_tail(&self, import: &ImportRef) -> InputOffset {
-        let index = self.find_workload(import.app, &import.key);
-        index.map(|index| self.workloads[index].input_tail).unwrap_or_default()
-    }
 }
 
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn an_import_expires_although_its_first_record_was_not_saved() {
+        let mut state = ShardState::default();
+        let import = ImportRef { app: Default::default(), key: "key".into(), id: 1 };
+        state.record_import(&import, None);
+        assert!(!state.get_import_status(&import).is_expired);
+        (state.time, state.key_expiry) = (Timestamp(2), Timestamp(1));
+        state.record_import(&import, None);
+        assert!(state.get_import_status(&import).is_expired);
+    }
 
     /// A known issue.
     #[test]

@@ -64,7 +64,7 @@ pub struct Arguments {
     #[arg(long, value_name = "FIELD", group = "idempotency", requires = "workload")]
     idempotency_field: Option<String>,
     /// Give the Nth record of each workload the idempotency key PREFIX:N, so that the command can be repeated
-    #[arg(long, value_name = "PREFIX", group = "idempotency")]
+    #[arg(long, value_name = "PREFIX", group = "idempotency", value_parser = clap::builder::NonEmptyStringValueParser::new())]
     idempotency_prefix: Option<String>,
     /// Print each record's outputs or rejection, and wait up to this long for them [default: 30s]
     #[arg(long, value_name = "DURATION", num_args = 0..=1, require_equals = true, default_missing_value = "30s", value_parser = tailfold_protocol::text::parse_duration)]

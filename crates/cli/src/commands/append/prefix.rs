@@ -342,7 +342,7 @@ impl PrefixKeys {
     fn check_expiry(&self, import: &ImportRef) -> anyhow::Result<Option<u64>> {
         let status = block_on(self.client.find_import(import))?;
         ensure!(
-            !status.is_expired || self.workloads[0].saved_count > 0,
+            !status.is_expired,
             "an earlier run had this --idempotency-prefix and the same first record, and its keys have expired; \
              compare the input with `tailfold read --inputs`, and append the missing lines with another prefix"
         );

@@ -177,6 +177,16 @@ async fn saves_nothing_after_a_changed_workload_key() {
     assert_eq!(fixture.get("/v1/apps/echo/workloads/eu-w").await.parse_json()["input_tail"], 0);
 }
 
+/// A known issue: the second file equals an unrelated one with the same prefix.
+#[tokio::test]
+#[should_panic(expected = "the line is saved in two workloads")]
+async fn saves_nothing_after_every_workload_key_has_changed() {
+    let fixture = Fixture::start().await;
+    append_file(&fixture, "xa").await.get_text();
+    append_file(&fixture, "ya").await;
+    assert!(read_inputs(&fixture).await != ["a", "a", ""], "the line is saved in two workloads");
+}
+
 #[tokio::test]
 async fn a_pipe_saves_its_new_records_once_it_has_repeated_the_saved_ones() {
     let fixture = Fixture::start().await;
@@ -273,6 +283,14 @@ async fn saves_nothing_after_all_keys_have_expired() {
     let reply = fixture.run_command(COMMAND, &format_lines("xa")).await;
     reply.assert_command_failure("its keys have expired");
     assert!(read_inputs(&fixture).await[0] == "app", "the second run saved the file again");
+}
+
+#[tokio::test]
+async fn refuses_an_empty_prefix() {
+    let fixture = Fixture::start().await;
+    let reply = fixture.run_command("append echo m1 --idempotency-prefix=", "a\n").await;
+    assert_eq!(reply.status, 2);
+    assert!(reply.stderr.contains("--idempotency-prefix"), "{}", reply.stderr);
 }
 
 #[tokio::test]
