@@ -1,6 +1,6 @@
 //! Reads the inputs in the checkpoints and the WAL of a log node that is not running.
 
-use std::{ops::Range, path::Path, sync::Arc};
+use std::{collections::BTreeMap, ops::Range, path::Path, sync::Arc};
 
 use tailfold_backup::open_sources;
 use tailfold_protocol::{
@@ -17,20 +17,22 @@ use tailfold_storage::{
     wal::{Entry, Recovery},
 };
 use tailfold_transport::config::NodeConfig;
+use xxhash_rust::xxh3::xxh3_128;
 
 use crate::{
     node::{NodeError, get_group_directory},
     replica::{INITIAL_POSITION, StoredGroup, recover_log},
 };
 
-/// Returns the groups of which the WAL has a replica that was not removed.
-pub fn list_wal_replicas(recovery: &Recovery) -> Result<Vec<GroupId>, NodeError> {
-    let mut groups = Vec::new();
+/// Returns each group of which the WAL has a replica, and whether that replica was removed.
+pub fn list_wal_replicas(recovery: &Recovery) -> Result<BTreeMap<GroupId, bool>, NodeError> {
+    let mut groups = BTreeMap::new();
     for (&group, recovered) in &recovery.groups {
-        if let Some(bytes) = &recovered.hard_state
-            && let StoredGroup::Active(_) = StoredGroup::decode(group, bytes)?
-        {
-            groups.push(group);
+        if let Some(bytes) = &recovered.hard_state {
+            groups.insert(
+                group,
+                matches!(StoredGroup::decode(group, bytes)?, StoredGroup::Removed(_)),
+            );
         }
     }
     Ok(groups)
@@ -63,10 +65,13 @@ pub struct KeyHashes(Vec<StoredKey>);
 impl KeyHashes {
     /// Returns the hash of the key that was saved with the offset, timestamp and payload of `input`.
     /// A key's record names no workload, so several keys or inputs can match. The result is then `Some(None)`.
-    pub fn find_hash(&self, input: &InputRecord<'_>) -> Option<Option<u128>> {
+    /// A stored hash is unique only in its shard, so the result also covers `workload_key`.
+    pub fn find_hash(&self, workload_key: &str, input: &InputRecord<'_>) -> Option<Option<u128>> {
         match &self.0[self.find_matches(input)] {
             [] => None,
-            [StoredKey { hash, input_count: 1, .. }] => Some(Some(*hash)),
+            [StoredKey { hash, input_count: 1, .. }] => {
+                Some(Some(xxh3_128(&[&hash.to_le_bytes(), workload_key.as_bytes()].concat())))
+            }
             _ => Some(None),
         }
     }

@@ -65,7 +65,8 @@ struct GroupReport {
 
 pub fn run_command(arguments: Arguments) -> anyhow::Result<()> {
     let data_directory = &arguments.data_directory;
-    let groups = select_groups(data_directory, arguments.group.as_deref())?;
+    let mut groups = list_stored_groups(&OsFileSystem, data_directory)
+        .map_err(|error| anyhow!("{error}; pass a log node's data_dir"))?;
     let mut report = Report::default();
     let wal_directory = &arguments.wal_dir.unwrap_or_else(|| data_directory.join(WAL_DIRECTORY));
     let pair = DirectoryPair { file_system: &OsFileSystem, data_directory, wal_directory };
@@ -80,12 +81,16 @@ pub fn run_command(arguments: Arguments) -> anyhow::Result<()> {
     if report.errors.is_empty() && report.wal_files.is_empty() && !groups.is_empty() {
         report.errors.push("the WAL has no files".into());
     }
-    for group in list_wal_replicas(&recovery)? {
+    for (group, is_removed) in list_wal_replicas(&recovery)? {
         let path = get_group_directory(data_directory, group);
-        if arguments.group.is_none() && !path.exists() {
+        if is_removed {
+            // The directory of a removed replica remains.
+            groups.retain(|stored| *stored != group);
+        } else if arguments.group.is_none() && !path.exists() {
             report.errors.push(format!("{} is missing", path.display()));
         }
     }
+    let groups = select_groups(data_directory, groups, arguments.group.as_deref())?;
     if let Some(app_name) = &arguments.export.inputs {
         let add_entries =
             |(group, _)| (group, recovery.groups.remove(&group).unwrap_or_default().entries);
@@ -129,10 +134,9 @@ pub fn run_command(arguments: Arguments) -> anyhow::Result<()> {
 /// Returns each selected group and the name of its directory.
 fn select_groups(
     path: &Path,
+    groups: Vec<GroupId>,
     selected_name: Option<&str>,
 ) -> anyhow::Result<Vec<(GroupId, String)>> {
-    let groups = list_stored_groups(&OsFileSystem, path)
-        .map_err(|error| anyhow!("{error}; pass a log node's data_dir"))?;
     let add_name = |group| {
         let directory = get_group_directory(path, group);
         (group, directory.file_name().unwrap_or_default().display().to_string())

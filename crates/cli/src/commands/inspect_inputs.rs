@@ -15,7 +15,7 @@ use crate::{output::write_stdout, time::TimezoneArguments};
 
 #[derive(clap::Args)]
 pub struct InputArguments {
-    /// Print the node's inputs of this application, as JSON Lines
+    /// Print this application's inputs in the shards that the node holds, as JSON Lines
     #[arg(long, value_name = "APP", conflicts_with = "verify")]
     pub inputs: Option<String>,
     /// With `--inputs`: only those that are stamped after this time
@@ -59,7 +59,12 @@ impl InputArguments {
             let print_batch = |key: &str, inputs: &InputBatch, key_hashes: &KeyHashes| {
                 for input in inputs.iter() {
                     let input = input?;
-                    encoder.write_keyed_input(key, key_hashes.find_hash(&input), &input);
+                    encoder.write_keyed_input(
+                        shard,
+                        key,
+                        key_hashes.find_hash(key, &input),
+                        &input,
+                    );
                 }
                 write_stdout(&encoder.take_lines())
             };

@@ -169,3 +169,72 @@ async fn prints_no_hash_that_matches_the_inputs_of_two_workloads() -> Result<()>
     assert_eq!(actual, [Some(true), Some(true), Some(false)], "{text}");
     Ok(())
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn prints_distinct_hashes_for_one_idempotency_key_in_the_workloads_of_two_shards()
+-> Result<()> {
+    let _permit = acquire_cluster_permit().await;
+    let directory = tempfile::tempdir()?;
+    let mut options =
+        LocalOptions { log_node_count: 1, agent_count: 1, ..LocalOptions::new(BINARY) };
+    (options.settings.shard_count, options.settings.lane_count) = (2, 1);
+    let mut cluster =
+        block_in_place(|| LocalCluster::start(&directory.path().join("cluster"), options))?;
+    let client = Client::connect(cluster.get_client_config()).await?;
+    let app = deploy_guest(&client, GUEST).await?;
+    let workload_count = 16;
+    for key in (0..workload_count).map(|index| format!("k{index}")) {
+        let data = key.as_bytes();
+        client.append(&AppendRecord { app, key: &key, idempotency_key: b"1", data }).await?;
+    }
+    block_in_place(|| cluster.stop_nodes());
+
+    let data_directory = &cluster.describe_cluster().nodes[0].data_dir;
+    let text = run_inspect(data_directory, &["--inputs", GUEST.get_app_name()]).await.unwrap();
+    let lines: Vec<Value> = text.lines().map(|line| serde_json::from_str(line).unwrap()).collect();
+    let hashes = lines.iter().filter_map(|line| line["idempotency_key_hash"].as_str());
+    assert_eq!(BTreeSet::from_iter(hashes).len(), workload_count, "{text}");
+
+    // The `shard` of each line is the `--group` that exports it.
+    let mut shard_texts = String::new();
+    for shard in BTreeSet::from_iter(lines.iter().map(|line| line["shard"].to_string())) {
+        let arguments = ["--inputs", GUEST.get_app_name(), "--group", &shard];
+        let shard_text = run_inspect(data_directory, &arguments).await.unwrap();
+        assert_ne!(shard_text, text);
+        shard_texts += &shard_text;
+    }
+    assert_eq!(shard_texts, text);
+    Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn reports_a_replica_that_has_moved_as_absent_and_not_as_damaged() -> Result<()> {
+    let _permit = acquire_cluster_permit().await;
+    let directory = tempfile::tempdir()?;
+    let mut options =
+        LocalOptions { log_node_count: 2, agent_count: 1, ..LocalOptions::new(BINARY) };
+    (options.settings.shard_count, options.settings.lane_count) = (1, 1);
+    options.settings.replica_count = 1;
+    let cluster_path = directory.path().join("cluster");
+    let mut cluster = block_in_place(|| LocalCluster::start(&cluster_path, options))?;
+    let client = Client::connect(cluster.get_client_config()).await?;
+    deploy_guest(&client, GUEST).await?;
+    let nodes = cluster.describe_cluster().nodes;
+    let node = nodes.iter().find(|node| node.data_dir.join("groups/0").exists()).unwrap();
+    let mut drain = Command::new(BINARY);
+    drain.args(["node", "drain", &node.id.to_string(), "--cluster"]).arg(&cluster_path);
+    assert!(drain.kill_on_drop(true).output().await?.status.success());
+    wait_until("the replica's files are deleted", async || {
+        fs::read_dir(node.data_dir.join("groups/0")).unwrap().next().is_none()
+    })
+    .await?;
+    block_in_place(|| cluster.stop_nodes());
+
+    for arguments in [&[][..], &["--verify"], &["--inputs", GUEST.get_app_name()]] {
+        run_inspect(&node.data_dir, arguments).await.unwrap();
+        let arguments = [arguments, &["--group", "0"]].concat();
+        let error = run_inspect(&node.data_dir, &arguments).await.unwrap_err();
+        assert!(error.contains("has no group \"0\""), "{error}");
+    }
+    Ok(())
+}

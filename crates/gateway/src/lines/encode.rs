@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 use tailfold_audit::CauseReport;
 use tailfold_client::{Cursor, Receipt};
 use tailfold_protocol::{
-    InputOffset, OutputOffset, Timestamp,
+    GroupId, InputOffset, OutputOffset, Timestamp,
     codec::DecodeError,
     effect::TimerId,
     origin::InputOrigin,
@@ -57,11 +57,13 @@ impl LineEncoder {
     /// `key_hash` is `Some(None)` if the hash of the idempotency key is ambiguous.
     pub fn write_keyed_input(
         &mut self,
+        shard: GroupId,
         key: &str,
         key_hash: Option<Option<u128>>,
         record: &InputRecord<'_>,
     ) {
         self.write_value(r#"{"key":"#, key);
+        self.write_integer(r#","shard":"#, shard.0.into());
         if let Some(hash) = key_hash {
             self.write_value(
                 r#","idempotency_key_hash":"#,
