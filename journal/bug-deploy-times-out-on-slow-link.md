@@ -13,7 +13,10 @@ connection shrinks counts toward no timeout.
 
 **What remains.** A shard does not report how much it has transferred, so the first one must finish within the timeout. Waiting for
 as long as the shards answer was rejected, because a shard with a full disk answers and never installs.
-`waits_for_a_transfer_that_outlasts_the_timeout` is the expected failure.
+`waits_for_a_transfer_that_outlasts_the_timeout` is the expected failure. Links of 20 Mbit/s, six shards and `--timeout 5s` show it.
+
+One option was drafted and never run. A lane's status reports the bytes that are queued for other log nodes, and after a timeout the client
+waits again while their sum changes and is not 0. That status needs no read barrier, which would queue behind the module.
 
 **Cost.** A large module leaves a frozen metadata leader one attempt later, unless a successor announces itself.
 
