@@ -21,4 +21,7 @@ Only the last one loses nothing, so some delay is necessary. Its length is not. 
 from which a shorter one could be built, at the cost of a read, usually from the archive, for each request of the earliest offset.
 That was not built.
 
+Keeping every mark was tried. The test passes, since its outputs are a second apart, and `expires_no_output_early_and_none_much_late` fails on its bound.
+A busy shard would hold 346 million marks at 400 days, or 5.5 GB in memory, and every checkpoint would encode them. It would also have the first row's effect.
+
 **Test.** `expires_each_output_at_the_horizon`, which is expected to fail.

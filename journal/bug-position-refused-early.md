@@ -55,6 +55,10 @@ A position is still refused early if the outputs after it are trimmed and no run
 runs from before the horizon was shortened. Nothing then records whose outputs they were, and keeping them would defeat the
 shortening, which frees a full disk. `keeps_the_expired_outputs_of_a_run_after_the_horizon_is_shortened` is the expected failure.
 
+Trimming 1/16 of the *previous* horizon late after a shortening was tried. The test passes, but a cluster that leaves the default of 400 days then
+trims no segment with outputs for 25 days, and the tests that wait for such a trim fail. It was discarded. An exact answer without the outputs needs each workload's last
+trimmed sequence in the store's manifest, which is untried.
+
 ## A regression: an accepted position hid a rewind
 
 A model's independent test of this fix resumed a cursor with a prefix that had passed removed outputs, after other keys' later

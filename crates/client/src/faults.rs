@@ -16,11 +16,11 @@ use futures_util::{
 use serde::Serialize;
 pub use tailfold_protocol::metadata::RedriveSummary;
 use tailfold_protocol::{
-    AppId, Error, InputOffset, OutputOffset,
+    AppId, Error, GroupId, InputOffset, OutputOffset,
     codec::encode_value,
     effect::{EncodedCause, InputCause, TimerId},
     fault::{FaultKind, FaultRange, TIMER_REJECTION_PREFIX, format_message_prefix},
-    metadata::Change,
+    metadata::{Change, format_redrive_start, format_workloads},
     origin::{InputOrigin, MAX_ORIGINS_PER_READ, Redrive, RedriveCall},
     pause::Incident,
     records::{InputBatch, InputRecord, OutputBatch, OutputBody, OutputRecord},
@@ -97,6 +97,8 @@ struct FaultScanner {
     /// The faults outside `info.open_faults` that a later request dismisses, in ascending order.
     uncounted_offsets: Vec<InputOffset>,
     removed_timers: RemovedTimers,
+    /// Whether no operator can have dismissed a fault of the workload, once the scan has needed that.
+    is_undismissed: Option<bool>,
 }
 
 impl FaultScanner {
@@ -132,6 +134,7 @@ impl FaultScanner {
             call_id: None,
             uncounted_offsets: Vec::new(),
             removed_timers: RemovedTimers::default(),
+            is_undismissed: None,
         })
     }
 
@@ -199,15 +202,16 @@ impl FaultScanner {
     /// Returns the messages and timers at `offsets` that are open although `closed_fault_offset` has passed them.
     /// The shard has not counted their rejections, so only a scan of the history or a copy closes them.
     async fn select_uncounted_open(
-        &self,
+        &mut self,
         offsets: &[InputOffset],
         prefixes: &BTreeMap<InputOffset, (FaultKind, String)>,
     ) -> Result<BTreeSet<InputOffset>, Error> {
         let WorkloadInfo { app, key, input_tail, .. } = &self.info;
         let passed = self.info.untracked_fault_range.start..self.info.closed_fault_offset;
-        let is_candidate = |offset: &InputOffset| {
-            passed.contains(offset)
-                && matches!(prefixes.get(offset), Some((FaultKind::Message | FaultKind::Timer, _)))
+        let is_candidate = |offset: &InputOffset| match prefixes.get(offset) {
+            Some((FaultKind::Message, _)) if self.is_v4 && *offset < passed.start => true,
+            Some((FaultKind::Message | FaultKind::Timer, _)) => passed.contains(offset),
+            _ => false,
         };
         let mut messages: BTreeSet<_> = offsets.iter().copied().filter(is_candidate).collect();
         if let Some(&first) = messages.first() {
@@ -216,7 +220,40 @@ impl FaultScanner {
                 messages.remove(&original_offset);
             }
         }
+        // A scan of release 0.2 or 0.3 passed the messages that it did not know, as a dismissal does.
+        if messages.first().is_some_and(|first| *first < passed.start) {
+            if self.is_undismissed.is_none() {
+                self.is_undismissed = Some(self.has_no_dismissal().await?);
+            }
+            messages.retain(|offset| *offset >= passed.start || self.is_undismissed == Some(true));
+        }
         Ok(messages)
+    }
+
+    /// Returns whether the administration log proves that no dismissal has covered the workload. Each one
+    /// is recorded before it starts, and only a recovery of the metadata group removes records.
+    async fn has_no_dismissal(&self) -> Result<bool, Error> {
+        let map = self.client.fetch_cluster_map().await?;
+        let application = map.applications.get(self.info.app.0 as usize);
+        let Some(application) =
+            application.filter(|_| !map.recoveries.contains_key(&GroupId::METADATA))
+        else {
+            return Ok(false);
+        };
+        let dismissals = [None, Some(self.info.key.as_str())]
+            .map(|key| format_redrive_start(&format_workloads(&application.name, key), true));
+        let mut from = 0;
+        loop {
+            let records = match self.client.read_admin_log(from, u32::MAX).await {
+                Err(Error::PermissionDenied(_)) => return Ok(false),
+                result => result?,
+            };
+            let Some(last) = records.last() else { return Ok(true) };
+            if records.iter().any(|record| dismissals.contains(&record.description)) {
+                return Ok(false);
+            }
+            from = last.offset + 1;
+        }
     }
 
     /// Returns a kind and a prefix for the reason of each input at `offsets` whose rejection no
@@ -484,7 +521,20 @@ impl FaultScanner {
     fn build_redrive(&self, end: InputOffset) -> Redrive {
         let (app, key, scans_history) = (self.info.app, self.info.key.clone(), self.scans_history);
         let (inputs, dismissed_counts) = Default::default();
-        Redrive { app, key, inputs, end, scans_history, dismissed_counts, call: None }
+        let undismissed_end = match self.is_undismissed {
+            Some(true) => self.info.untracked_fault_range.start,
+            _ => InputOffset(0),
+        };
+        Redrive {
+            app,
+            key,
+            inputs,
+            end,
+            scans_history,
+            dismissed_counts,
+            call: None,
+            undismissed_end,
+        }
     }
 
     async fn send_redrive(&mut self, mut redrive: Redrive) -> Result<usize, Error> {

@@ -7,7 +7,7 @@ use tailfold_protocol::{
     deployment::Deployment,
     fault::FaultKind,
     limits::MAX_KEY_BYTES,
-    metadata::{Change, ExpectedState, LostDirective},
+    metadata::{Change, ExpectedState, LostDirective, format_redrive_start, format_workloads},
     pause::{ANY_TIMER_INDEX, Directive, DirectiveAction},
     release::{Canary, ReleaseOptions, Releases, measure_deployment, measure_names},
     version::{FormatVersion, since_v2},
@@ -391,17 +391,15 @@ pub fn describe_redrive(
     is_dismissal: bool,
 ) -> Result<String, Error> {
     map.find_application(name)?;
-    let action = if is_dismissal { "dismissing" } else { "redriving" };
-    Ok(format!("started {action} the faults of {}", describe_workloads(name, key)?))
+    Ok(format_redrive_start(&describe_workloads(name, key)?, is_dismissal))
 }
 
 fn describe_workloads(name: &str, key: Option<&str>) -> Result<String, Error> {
-    let Some(key) = key else { return Ok(format!("every workload of {name}")) };
-    if key.is_empty() {
+    if key == Some("") {
         return Err(Error::InvalidRequest("the workload key is empty".into()));
     }
-    Error::check_size("the workload key", key.len(), MAX_KEY_BYTES)?;
-    Ok(format!("workload {key:?} of {name}"))
+    Error::check_size("the workload key", key.map_or(0, str::len), MAX_KEY_BYTES)?;
+    Ok(format_workloads(name, key))
 }
 
 #[cfg(test)]

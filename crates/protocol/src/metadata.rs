@@ -62,6 +62,21 @@ impl ExpectedState {
     }
 }
 
+/// Returns how the administration log names the workload `key`, or all of an application.
+pub fn format_workloads(app_name: &str, key: Option<&str>) -> String {
+    match key {
+        Some(key) => format!("workload {key:?} of {app_name}"),
+        None => format!("every workload of {app_name}"),
+    }
+}
+
+/// Returns the description of [`Change::RecordRedrive`], which has been the same since release 0.2.
+/// Clients search the administration log for it.
+pub fn format_redrive_start(workloads: &str, is_dismissal: bool) -> String {
+    let action = if is_dismissal { "dismissing" } else { "redriving" };
+    format!("started {action} the faults of {workloads}")
+}
+
 /// An administrative action, which changes the cluster map.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Change {

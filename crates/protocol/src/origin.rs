@@ -34,6 +34,10 @@ pub struct Redrive {
     /// Present if the call has an idempotency key.
     #[serde(default, with = "crate::version::since_v4")]
     pub call: Option<RedriveCall>,
+    /// No operator has dismissed a fault below this offset. A message there that a deployment of release
+    /// 0.2 rejected is therefore open unless it has a copy, even if a scan has passed it.
+    #[serde(default, with = "crate::version::since_v4")]
+    pub undismissed_end: InputOffset,
 }
 
 /// Lets a shard add up the faults that all attempts of one call close.

@@ -56,6 +56,19 @@ pub struct Delivery {
     /// only earlier ones was rewound, and saves nothing.
     #[serde(default, with = "crate::version::optional_since_v4")]
     pub previous_id: Option<MessageId>,
+    /// Present with `previous_id`.
+    #[serde(default, with = "crate::version::optional_since_v4")]
+    pub sender_history: Option<SenderHistory>,
+}
+
+/// What the receiver of a [`Delivery`] needs after a rewind of either shard.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct SenderHistory {
+    /// The time of the sending shard's last override or restore, or the default.
+    pub rewound_at: Timestamp,
+    /// Whether the sender has discarded `previous_id` and all earlier messages. A shard that lacks some
+    /// of them records a [`MessageLoss`], and continues.
+    pub is_previous_discarded: bool,
 }
 
 /// The result of a [`Delivery`].
@@ -68,6 +81,10 @@ pub struct DeliveryReceipt {
     pub refusal: Option<WorkloadRefusal>,
     #[serde(default, with = "crate::version::since_v3")]
     pub receiver_load: ReceiverLoad,
+    /// The time of the receiving shard's last override or restore, or the default. Absent before wire
+    /// version 4.
+    #[serde(default, with = "crate::version::optional_since_v4")]
+    pub rewound_at: Option<Timestamp>,
 }
 
 /// The state of a receiving application in one shard, for which its senders can wait.
@@ -89,13 +106,35 @@ pub struct EffectStatus {
     pub pending_message_count: u64,
     /// The oldest message, for each receiving application, that is refused or overdue.
     pub undelivered: Vec<UndeliveredMessage>,
+    /// Covers the losses since the last resumption of the whole application.
+    #[serde(default, with = "crate::version::optional_since_v4")]
+    pub loss: Option<MessageLoss>,
+}
+
+/// Messages to an application that a rewound shard lacks, and that their senders have discarded.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct MessageLoss {
+    /// A lower bound. It is the default if the shard had saved no message of a channel.
+    pub first_sent_at: Timestamp,
+    pub last_sent_at: Timestamp,
+    pub detected_at: Timestamp,
 }
 
 impl EffectStatus {
+    pub fn add_loss(&mut self, loss: MessageLoss) {
+        let known = self.loss.unwrap_or(loss);
+        self.loss = Some(MessageLoss {
+            first_sent_at: known.first_sent_at.min(loss.first_sent_at),
+            last_sent_at: known.last_sent_at.max(loss.last_sent_at),
+            detected_at: known.detected_at.max(loss.detected_at),
+        });
+    }
+
     pub fn add_shard(&mut self, shard: &Self) {
         self.pending_timer_count += shard.pending_timer_count;
         self.pending_message_count += shard.pending_message_count;
         shard.undelivered.iter().cloned().for_each(|message| self.add_undelivered(message));
+        shard.loss.into_iter().for_each(|loss| self.add_loss(loss));
     }
 
     pub fn add_undelivered(&mut self, mut message: UndeliveredMessage) {

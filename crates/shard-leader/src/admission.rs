@@ -318,6 +318,12 @@ fn check_delivery(
         return Err(Error::PermissionDenied("only log nodes deliver messages".into()));
     }
     check_installation(context, state, delivery.channel.receiver)?;
+    if state.channels.delivered.compare_sender_history(delivery).is_lt() {
+        return Err(Error::Unavailable(format!(
+            "an override has replaced the sender's history of shard {}",
+            delivery.channel.source
+        )));
+    }
     for message in delivery.messages.iter() {
         let message = message?;
         check_shard(context, delivery.channel.receiver, message.key)?;
@@ -342,7 +348,9 @@ fn check_redrive(
             state.active_version
         )));
     }
-    if redrive.call.is_some() && state.active_version < FormatVersion::V4 {
+    if (redrive.call.is_some() || redrive.undismissed_end.0 > 0)
+        && state.active_version < FormatVersion::V4
+    {
         return Err(build_activation_error(context));
     }
     check_shard(context, *app, key)?;

@@ -206,6 +206,7 @@ impl ClusterReport {
         let backup = backup.ok().flatten().map(BackupReport::from);
         problems.extend(backup.iter().flat_map(BackupReport::diagnose_problems));
         problems.extend(applications.iter().flat_map(diagnose_application));
+        problems.extend(super::message_losses::diagnose_message_losses(&status));
         warnings.extend(super::kafka::diagnose_producers(&status));
         let compute_bound_ms = |index| get_latency_bucket_bound(index).as_micros() as f64 / 1000.0;
         Self {

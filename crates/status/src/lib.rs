@@ -9,6 +9,7 @@ mod degradation;
 mod diagnosis;
 mod gateways;
 mod kafka;
+mod message_losses;
 mod observations;
 mod series;
 mod throttles;

@@ -1,5 +1,6 @@
 //! Scenarios that run agents against the production shard service in virtual time.
 
+mod abandoned_receivers;
 mod cluster;
 mod held_senders;
 mod input_digests;

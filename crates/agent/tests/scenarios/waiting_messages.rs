@@ -29,7 +29,7 @@ fn deliver_messages(cluster: &mut Cluster, receiver_index: u32) {
     }
     let channel =
         InboundChannel { source: GroupId(0), sender: NEIGHBOR_APP, receiver: NEIGHBOR_APP };
-    let delivery = Delivery { channel, last_id, messages, previous_id: None };
+    let delivery = Delivery { channel, last_id, messages, previous_id: None, sender_history: None };
     cluster.send_peer_request(ShardRequest::DeliverMessages(delivery));
     cluster.run_idle(10);
 }

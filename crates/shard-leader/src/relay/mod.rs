@@ -4,7 +4,8 @@
 //! never skips a message, whichever earlier ones were lost, repeated or sent by another leader.
 //!
 //! A receipt that precedes an earlier one shows that an override has rewound the receiver. The channel
-//! then continues from it, with the delivered messages that the shard has kept.
+//! then continues from it, with the delivered messages that the shard has kept. A receipt from before the
+//! receiver's last override in the cluster map is of the abandoned majority, and counts as a failure.
 
 mod connections;
 mod forwarder;
@@ -16,7 +17,7 @@ use std::{collections::BTreeMap, time::Duration};
 use tailfold_protocol::{
     AppId, ConnectionId, Error, GroupId, MonotonicTime, RequestId, Timestamp,
     message::{Message, Request, Response},
-    relay::{Delivery, InboundChannel, MessageBatch, MessageId},
+    relay::MessageId,
     shard::{ShardRequest, ShardResponse},
     time::select_earliest,
     version::FormatVersion,
@@ -168,17 +169,12 @@ impl Relay {
         self.rewound_channels.retain(|&key, detected_at| {
             let progress =
                 self.channels.entry(key).or_insert_with(|| ChannelProgress::new(state, key));
+            // A receipt of the lost history can still move messages from the outbox to the history.
             let history = state.channels.delivered.sent.find_channel(key);
-            let has_lost_messages = history.is_some_and(|history| {
-                history.messages.message_count > 0
-                    && history.messages.last_id > progress.delivered_id
-            });
-            let is_pending = has_lost_messages || progress.confirmed_at < Some(*detected_at);
-            if !is_pending {
-                // A channel whose history is empty builds no further delivery.
-                report_lost_messages(context, state, key, progress.delivered_id);
-            }
-            is_pending
+            (history.map(|history| &history.messages).into_iter())
+                .chain(state.channels.outbox.find_channel(key))
+                .any(|channel| channel.last_id > progress.delivered_id)
+                || progress.confirmed_at < Some(*detected_at)
         });
         due_times.extend(self.rewound_channels.keys().map(|key| (*key, now)));
         for (key, due_at) in due_times {
@@ -191,7 +187,12 @@ impl Relay {
             {
                 progress.is_in_flight = true;
                 self.last_request_id = self.last_request_id + 1;
-                let delivery = build_delivery(context, state, key, progress.delivered_id);
+                report_lost_messages(context, state, key, progress.delivered_id);
+                let delivery = state.build_delivery(
+                    (context.group, key),
+                    progress.delivered_id,
+                    DELIVERY_BYTES,
+                );
                 let request = match self.connections.needs_forwarding(context, key.target) {
                     true => Request::ForwardMessages(delivery),
                     false => Request::Shard(ShardRequest::DeliverMessages(delivery)),
@@ -275,6 +276,15 @@ impl Relay {
                 return self.record_failure(now, &attempt, error.clone());
             }
         };
+        let target = attempt.channel.target;
+        if (receipt.rewound_at.zip(context.cluster_map.recoveries.get(&target)))
+            .is_some_and(|(actual, expected)| actual < *expected)
+        {
+            let node = attempt.peer.node;
+            self.connections.replace_leader(context, target, node, None);
+            let cause = format!("{node} lacks the last override of shard {target}");
+            return self.record_failure(now, &attempt, Error::Unavailable(cause));
+        }
         self.receivers.record_load(now, attempt.channel, receipt.receiver_load);
         let progress = self.channels.entry(attempt.channel).or_default();
         if receipt.last_id > progress.delivered_id {
@@ -287,7 +297,7 @@ impl Relay {
         } else if receipt.last_id < progress.delivered_id
             && context.cluster_map.active_version >= FormatVersion::V4
         {
-            let (group, target) = (context.group, attempt.channel.target);
+            let group = context.group;
             tracing::warn!(%group, %target, "repeating the messages that a rewound shard has lost");
             progress.delivered_id = receipt.last_id;
             self.rewound_channels.insert(attempt.channel, attempt.started_at);
@@ -332,24 +342,4 @@ fn report_lost_messages(
             (context.group, key.target, history.discarded_id.sent_at);
         tracing::error!(%group, %target, %last_sent_at, "a rewound shard has lost messages that their sender no longer has");
     }
-}
-
-fn build_delivery(
-    context: &Context<'_>,
-    state: &ShardState,
-    key: OutboundChannel,
-    delivered_id: MessageId,
-) -> Delivery {
-    let (mut messages, mut last_id) = (MessageBatch(Vec::with_capacity(1 << 10)), delivered_id);
-    report_lost_messages(context, state, key, delivered_id);
-    for message in state.list_sent_messages(key, delivered_id) {
-        messages.push(&message);
-        last_id = message.id;
-        if messages.get_size_bytes() >= DELIVERY_BYTES {
-            break;
-        }
-    }
-    let channel =
-        InboundChannel { source: context.group, sender: key.sender, receiver: key.receiver };
-    Delivery { channel, last_id, messages, previous_id: state.find_previous_id(key, delivered_id) }
 }

@@ -21,7 +21,8 @@ impl Relay {
     pub fn describe_effects(&self, describer: &Describer<'_, '_>, app: AppId) -> EffectStatus {
         let state = describer.state;
         let pending_timer_count = state.workloads.effect_rows.timers.count_timers(app);
-        let mut status = EffectStatus { pending_timer_count, ..EffectStatus::default() };
+        let mut status =
+            EffectStatus { pending_timer_count, ..state.describe_application(app).effects };
         for (destination, channel) in state.channels.outbox.list_channels() {
             if destination.get_sender() == app {
                 status.pending_message_count += channel.message_count;

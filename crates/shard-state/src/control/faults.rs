@@ -69,7 +69,11 @@ impl FaultLedger {
     /// Returns whether a rejection at `offset` that the ledger has not counted is open. Only a scan of
     /// the history finds one, so only that or a copy closes it.
     pub(super) fn is_uncounted_open(&self, offset: InputOffset) -> bool {
-        offset >= self.get_untracked_range().start && self.find_last_copy(offset) == offset
+        offset >= self.get_untracked_range().start && !self.has_copy(offset)
+    }
+
+    pub(super) fn has_copy(&self, offset: InputOffset) -> bool {
+        self.find_last_copy(offset) != offset
     }
 
     pub fn list_open(&self) -> &[FaultRange] {
@@ -153,7 +157,7 @@ impl FaultLedger {
         saved_at: Timestamp,
     ) -> u64 {
         assert!(
-            self.is_open(original_offset) || self.is_uncounted_open(original_offset),
+            self.is_open(original_offset) || !self.has_copy(original_offset),
             "input {original_offset} is closed"
         );
         let continues_run = |run: &&mut CopyRun| {

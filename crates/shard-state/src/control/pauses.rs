@@ -6,6 +6,7 @@ use tailfold_protocol::{
     pause::{
         ANY_TIMER_INDEX, Directive, DirectiveAction, Incident, Pause, PauseCause, Revision, Skip,
     },
+    relay::MessageLoss,
     release::Releases,
     restore_pause::RestorePhase,
     timer::FoldPoint,
@@ -97,7 +98,17 @@ impl ShardState {
                 Some(None) => {}
                 None => self.review_pauses(app, observer),
             }
+            if directive.key.is_none() && directive.action == DirectiveAction::Resume {
+                // An id is the time of its directive. A rewound shard also installs older ones again.
+                let loss = &mut self.get_control_mut(app).status.effects.loss;
+                loss.take_if(|loss| loss.detected_at.get_unsigned_micros() <= last.0);
+            }
         }
+    }
+
+    /// The status reports `loss` until an operator resumes `app`.
+    pub(crate) fn record_message_loss(&mut self, app: AppId, loss: MessageLoss) {
+        self.get_control_mut(app).status.effects.add_loss(loss);
     }
 
     fn apply_key_directive(

@@ -34,7 +34,16 @@ impl ShardState {
         store: &mut GroupStore,
         observer: &mut impl ApplyObserver,
     ) -> Result<Vec<(InputOffset, InputOrigin)>, Error> {
-        let Redrive { app, key, inputs, end, scans_history, dismissed_counts, call } = redrive;
+        let Redrive {
+            app,
+            key,
+            inputs,
+            end,
+            scans_history,
+            dismissed_counts,
+            call,
+            undismissed_end,
+        } = redrive;
         let index = self.find_workload(*app, key);
         let index = index.ok_or_else(|| Error::NotFound(format!("workload {key:?}")))?;
         let processed = self.workloads[index].position.next_input_offset;
@@ -64,7 +73,7 @@ impl ShardState {
                 let is_removed_timer = count_redriven_timers(input) == Some(0);
                 faults.is_open(input.offset)
                     || (is_v4 && is_removed_timer && faults.is_uncounted_open(input.offset))
-                    || (is_v4 && self.is_open_v2_message(index, input))
+                    || (is_v4 && self.is_open_v2_message(index, input, *undismissed_end))
             } else {
                 input.offset >= faults.get_closed_offset()
             }
@@ -148,13 +157,21 @@ impl ShardState {
     }
 
     /// Returns whether `input`, which was rejected, is an open message that the ledger has not counted.
-    fn is_open_v2_message(&self, index: WorkloadIndex, input: &InputRecord<'_>) -> bool {
+    fn is_open_v2_message(
+        &self,
+        index: WorkloadIndex,
+        input: &InputRecord<'_>,
+        undismissed_end: InputOffset,
+    ) -> bool {
         let workload = &self.workloads[index];
         let passed = workload.boundaries.iter().rfind(|last| last.input_offset <= input.offset);
         let passed = passed.map_or(workload.initial_deployment, |last| last.deployment);
         let running = workload.find_running_deployment(passed);
         !self.get_releases(workload.app).get_deployment(running).has_v3_rules()
             && matches!(input.cause.decode(), Ok(Some(InputCause::Message { .. })))
-            && workload.get_faults().is_uncounted_open(input.offset)
+            && match input.offset < undismissed_end {
+                true => !workload.get_faults().has_copy(input.offset),
+                false => workload.get_faults().is_uncounted_open(input.offset),
+            }
     }
 }

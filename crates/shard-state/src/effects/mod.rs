@@ -17,11 +17,14 @@ use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
 use tailfold_protocol::{
-    WorkloadIndex,
+    GroupId, WorkloadIndex,
     codec::{DecodeError, encode_into},
     effect::{Effect, EncodedCause, InputCause, TimerId},
     limits::{MAX_KEY_BYTES, MAX_NAME_BYTES, MAX_RECORD_BYTES},
-    relay::{Delivery, DeliveryReceipt, GuestMessage, InboundChannel, MessageId, ReceiverLoad},
+    relay::{
+        Delivery, DeliveryReceipt, GuestMessage, InboundChannel, MessageBatch, MessageId,
+        MessageLoss, ReceiverLoad, SenderHistory,
+    },
     step::Step,
     timer::{NextTimer, TimerSummary},
     version::FormatVersion,
@@ -69,6 +72,7 @@ impl Channels {
     pub(crate) fn follows_rewind(&self, delivery: &Delivery) -> bool {
         let last_id = self.get_last_saved(delivery.channel);
         find_predecessor(delivery, last_id) != last_id
+            || self.delivered.compare_sender_history(delivery).is_ne()
             || (self.list_new_messages(delivery))
                 .any(|message| self.delivered.is_orphan(delivery.channel, &message))
     }
@@ -230,20 +234,39 @@ impl ShardState {
             })
     }
 
-    /// Returns the [`Delivery::previous_id`] of the messages of `key` after `id`. If the shard has discarded
-    /// some of them, it is `id`, so that the receiver continues without those.
-    pub fn find_previous_id(&self, key: OutboundChannel, id: MessageId) -> Option<MessageId> {
+    /// Returns the messages of `key` after `id`, up to the one that reaches `size_bytes`. `source` is
+    /// this shard.
+    pub fn build_delivery(
+        &self,
+        (source, key): (GroupId, OutboundChannel),
+        id: MessageId,
+        size_bytes: usize,
+    ) -> Delivery {
+        let (mut messages, mut last_id) = (MessageBatch(Vec::with_capacity(1 << 10)), id);
+        for message in self.list_sent_messages(key, id) {
+            messages.push(&message);
+            last_id = message.id;
+            if messages.get_size_bytes() >= size_bytes {
+                break;
+            }
+        }
         let chunks = &self.workloads.effect_rows.messages;
-        let find_delivered = || {
-            let history = self.channels.delivered.sent.find_channel(key)?;
-            history.messages.find_last_id_through(chunks, id).or(Some(history.discarded_id.min(id)))
-        };
-        (self.active_version >= FormatVersion::V4).then(|| {
-            let pending = self.channels.outbox.find_channel(key);
-            (pending.and_then(|channel| channel.find_last_id_through(chunks, id)))
-                .or_else(find_delivered)
-                .unwrap_or_default()
-        })
+        let history = self.channels.delivered.sent.find_channel(key);
+        let kept_id = (self.channels.outbox.find_channel(key).into_iter())
+            .chain(history.map(|history| &history.messages))
+            .find_map(|channel| channel.find_last_id_through(chunks, id));
+        let previous_id = kept_id.or(history.map(|history| history.discarded_id));
+        let is_v4 = self.active_version >= FormatVersion::V4;
+        Delivery {
+            channel: InboundChannel { source, sender: key.sender, receiver: key.receiver },
+            last_id,
+            messages,
+            previous_id: is_v4.then_some(previous_id.unwrap_or_default()),
+            sender_history: is_v4.then_some(SenderHistory {
+                rewound_at: self.history.get_rewind_time().unwrap_or_default(),
+                is_previous_discarded: kept_id.is_none(),
+            }),
+        }
     }
 
     pub(super) fn apply_receipts(&mut self, receipts: BTreeMap<OutboundChannel, MessageId>) {
@@ -265,7 +288,7 @@ impl ShardState {
     }
 
     /// Saves the messages that are new, up to the first whose workload cannot be created. Saves none if
-    /// the shard lacks an earlier one.
+    /// the shard lacks an earlier one that the sender has, or if an override has replaced the sender.
     pub(super) fn apply_delivery(
         &mut self,
         delivery: &Delivery,
@@ -274,9 +297,24 @@ impl ShardState {
     ) -> DeliveryReceipt {
         let channel = delivery.channel;
         let (mut last_id, mut refusal) = (self.channels.get_last_saved(channel), None);
+        let is_abandoned = self.channels.delivered.compare_sender_history(delivery).is_lt();
+        if let Some(sender) = delivery.sender_history.filter(|_| !is_abandoned) {
+            last_id = self.channels.delivered.adopt_sender_history(channel, sender, last_id);
+            let previous_id = delivery.previous_id.unwrap_or_default();
+            if sender.is_previous_discarded && previous_id > last_id {
+                let loss = MessageLoss {
+                    first_sent_at: last_id.sent_at,
+                    last_sent_at: previous_id.sent_at,
+                    detected_at: self.time,
+                };
+                self.record_message_loss(channel.receiver, loss);
+                last_id = previous_id;
+            }
+            self.channels.inbound.insert(channel, last_id);
+        }
         let predecessor_id = find_predecessor(delivery, last_id);
-        let has_gap = predecessor_id > last_id;
-        if predecessor_id < last_id && delivery.last_id > last_id {
+        let has_gap = predecessor_id > last_id || is_abandoned;
+        if predecessor_id < last_id && delivery.last_id > last_id && !is_abandoned {
             let chunks = &self.workloads.effect_rows.messages;
             self.channels.delivered.add_orphans(chunks, channel, predecessor_id);
         }
@@ -304,6 +342,7 @@ impl ShardState {
                 true => ReceiverLoad::Looping,
                 false => ReceiverLoad::Normal,
             };
-        DeliveryReceipt { last_id, shard_time: self.time, refusal, receiver_load }
+        let rewound_at = Some(self.history.get_rewind_time().unwrap_or_default());
+        DeliveryReceipt { last_id, shard_time: self.time, refusal, receiver_load, rewound_at }
     }
 }

@@ -4,14 +4,19 @@
 //!   leave a gap, and its receipt makes the sender repeat them from there.
 //! - The receiver keeps the fingerprints of its latest messages. Those that a rewound sender skips are
 //!   *orphans*. A new message with an orphan's sender, cause, key and data is that message again.
+//! - The majority that an override has replaced can still run. A delivery names its sender's last
+//!   rewind, so that the ids of that majority's messages hide none of the new history.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::{
+    cmp::Ordering,
+    collections::{BTreeMap, BTreeSet},
+};
 
 use serde::{Deserialize, Serialize};
 use tailfold_protocol::{
     Timestamp,
     effect::EncodedCause,
-    relay::{Delivery, GuestMessage, InboundChannel, MessageId},
+    relay::{Delivery, GuestMessage, InboundChannel, MessageId, SenderHistory},
 };
 use xxhash_rust::xxh3::Xxh3Default;
 
@@ -49,9 +54,33 @@ pub struct DeliveredMessages {
     /// Each message has only its id, and its fingerprint as its data.
     received: MessageHistory<InboundChannel>,
     orphans: BTreeMap<InboundChannel, Orphans>,
+    /// The latest [`SenderHistory::rewound_at`] of each channel.
+    sender_rewind_times: BTreeMap<InboundChannel, Timestamp>,
 }
 
 impl DeliveredMessages {
+    /// Orders the history of the sender of `delivery` against that of the channel's earlier deliveries.
+    /// An unknown one counts as equal.
+    pub fn compare_sender_history(&self, delivery: &Delivery) -> Ordering {
+        (delivery.sender_history.zip(self.sender_rewind_times.get(&delivery.channel)))
+            .map_or(Ordering::Equal, |(sender, known)| sender.rewound_at.cmp(known))
+    }
+
+    /// Returns the id after which the messages of `sender` are new. After a rewind, it precedes the ids of
+    /// the new history, even if the abandoned one has delivered later ones up to `last_saved_id`.
+    pub(super) fn adopt_sender_history(
+        &mut self,
+        channel: InboundChannel,
+        SenderHistory { rewound_at, .. }: SenderHistory,
+        last_saved_id: MessageId,
+    ) -> MessageId {
+        match self.sender_rewind_times.insert(channel, rewound_at) {
+            Some(known) if known < rewound_at => last_saved_id
+                .min(MessageId { sent_at: Timestamp(rewound_at.0 - 1), index: u32::MAX }),
+            _ => last_saved_id,
+        }
+    }
+
     pub fn get_size_bytes(&self) -> usize {
         let orphan_count: usize =
             self.orphans.values().map(|orphans| orphans.fingerprints.len()).sum();

@@ -2,6 +2,7 @@
 
 use tailfold_protocol::{
     effect::{Effect, InputCause, TimerId},
+    pause::{Directive, DirectiveAction},
     relay::{Delivery, InboundChannel, MessageBatch, MessageId},
     step::StepEffects,
 };
@@ -28,14 +29,8 @@ impl TestShard {
     /// Delivers the messages after `id` to `receiver`, commits its receipt, and returns that.
     fn relay_messages(&mut self, receiver: &mut Self, id: MessageId) -> MessageId {
         let key = OutboundChannel { sender: APP, receiver: APP, target: GroupId(0) };
-        let channel = InboundChannel { source: GroupId(0), sender: APP, receiver: APP };
-        let (mut messages, mut last_id) = (MessageBatch::default(), id);
-        for message in self.state.list_sent_messages(key, id) {
-            messages.push(&message);
-            last_id = message.id;
-        }
-        let previous_id = self.state.find_previous_id(key, id);
-        let delivery = Delivery { channel, last_id, messages, previous_id };
+        let delivery = self.state.build_delivery((GroupId(0), key), id, usize::MAX);
+        let channel = delivery.channel;
         receiver.apply_command(Command::DeliverMessages(delivery));
         let last_id = receiver.state.channels.get_last_saved(channel);
         let receipts = [(key, last_id)].into();
@@ -60,6 +55,7 @@ impl TestShard {
             last_id: channel.last_id,
             messages,
             previous_id: None,
+            sender_history: None,
         }
     }
 
@@ -164,6 +160,67 @@ fn a_rewound_receiver_saves_its_lost_messages_before_later_ones() {
     assert_eq!(sender.relay_messages(&mut rewound, lost_id), first_id);
     sender.relay_messages(&mut rewound, first_id);
     assert_eq!(rewound.list_message_data(), b"abcd");
+    assert_eq!(rewound.state.describe_application(APP).effects.loss, None);
+}
+
+#[test]
+fn the_later_messages_of_an_abandoned_sender_hide_none_of_its_survivor() {
+    let [mut abandoned, mut survivor, mut receiver] = [(); 3].map(|()| TestShard::new());
+    for sender in [&mut abandoned, &mut survivor] {
+        sender.install_directory();
+        sender.commit_effects(&[build_message(b"a")]);
+    }
+    let shared_id = abandoned.relay_messages(&mut receiver, MessageId::default());
+    survivor.apply_command(Command::BeginEpoch { override_count: 1 });
+    survivor.commit_effects(&[build_message(b"b")]);
+    abandoned.clock = abandoned.clock.saturating_add(HOUR);
+    abandoned.commit_effects(&[build_message(b"x")]);
+    let abandoned_id = abandoned.relay_messages(&mut receiver, shared_id);
+
+    let id = survivor.relay_messages(&mut receiver, MessageId::default());
+    abandoned.commit_effects(&[build_message(b"y")]);
+    abandoned.relay_messages(&mut receiver, abandoned_id);
+    survivor.commit_effects(&[build_message(b"c")]);
+    survivor.relay_messages(&mut receiver, id);
+    assert_eq!(receiver.list_message_data(), b"axbc");
+}
+
+#[test]
+fn a_receiver_reports_discarded_messages_until_a_later_resumption() {
+    let [mut sender, mut receiver, mut rewound] = [(); 3].map(|()| TestShard::new());
+    sender.install_directory();
+    let ids = [b"a", b"b"].map(|data| {
+        sender.commit_effects(&[build_message(data)]);
+        if data == b"a" {
+            sender.relay_messages(&mut rewound, MessageId::default());
+        }
+        sender.relay_messages(&mut receiver, MessageId::default())
+    });
+    sender.set_horizon(1, Duration::from_secs(1));
+    sender.clock = sender.clock.saturating_add(Duration::from_secs(2));
+    sender.apply_command(Command::AdvanceTime);
+    rewound.clock = sender.clock;
+    let get_loss = |shard: &TestShard| shard.state.describe_application(APP).effects.loss;
+
+    assert_eq!(sender.relay_messages(&mut rewound, ids[0]), ids[1]);
+    let loss = get_loss(&rewound).unwrap();
+    assert_eq!([loss.first_sent_at, loss.last_sent_at], ids.map(|id| id.sent_at));
+    for (delay_us, expected) in [(-1, Some(loss)), (1, None)] {
+        rewound.apply_command(Command::Directives {
+            app: APP,
+            previous: rewound.state.get_latest_directive(APP),
+            last: DirectiveId((loss.detected_at.0 + delay_us) as u64),
+            directives: vec![Directive { key: None, action: DirectiveAction::Resume }],
+        });
+        sender.relay_messages(&mut rewound, ids[0]);
+        assert_eq!(get_loss(&rewound), expected);
+    }
+    sender.commit_effects(&[build_message(b"c")]);
+    for shard in [&mut rewound, &mut receiver] {
+        sender.relay_messages(shard, ids[1]);
+        assert_eq!(get_loss(shard), None);
+    }
+    assert_eq!(rewound.list_message_data(), b"ac");
 }
 
 #[test]

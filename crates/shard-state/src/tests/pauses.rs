@@ -30,6 +30,7 @@ impl TestCluster {
             scans_history,
             dismissed_counts: Vec::new(),
             call: None,
+            undismissed_end: InputOffset(0),
         };
         let appended_count = self.shard.state.counters.input_count;
         self.shard.apply_command(Command::Redrive(redrive));

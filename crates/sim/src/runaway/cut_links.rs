@@ -76,9 +76,14 @@ fn no_replica_forwards_the_messages_of_a_client() -> Result<(), Violation> {
     let Scenario { mut simulation, .. } = start_scenario(0, Load::UndeliveredMessages, |_| ())?;
     let channel = InboundChannel { source: GroupId(0), sender: RUNAWAY, receiver: RUNAWAY };
     for node in simulation.world.list_nodes(Role::Log) {
-        let (last_id, messages, previous_id) = Default::default();
-        let request =
-            Request::ForwardMessages(Delivery { channel, last_id, messages, previous_id });
+        let (last_id, messages, previous_id, sender_history) = Default::default();
+        let request = Request::ForwardMessages(Delivery {
+            channel,
+            last_id,
+            messages,
+            previous_id,
+            sender_history,
+        });
         let result =
             simulation.send_request(Recipient::Replica(GroupId(0), node), request, MAX_STALL)?;
         assert!(matches!(result, Err(Error::PermissionDenied(_))), "{node}: {result:?}");

@@ -318,22 +318,65 @@ async fn redrives_no_timer_of_format_version_2_that_was_cancelled_later() -> any
     Ok(())
 }
 
-/// A known issue: that release sent the request of a dismissal for the messages that it did not know.
+impl Version2Cluster {
+    /// Sends the last request of `redrive --all` of release 0.2 or 0.3, which passes the faults below `end`.
+    async fn pass_faults(&self, app: &str, end: u64) -> anyhow::Result<()> {
+        let (app, key) = (self.client.find_application(app).await?, "a".to_owned());
+        let (inputs, dismissed_counts, call, undismissed_end) = Default::default();
+        let (shard, end) = (self.client.locate_shard(app, &key), InputOffset(end));
+        let scan = Redrive {
+            app,
+            key,
+            inputs,
+            end,
+            scans_history: true,
+            dismissed_counts,
+            call,
+            undismissed_end,
+        };
+        self.client.request_shard(shard, ShardRequest::Redrive(scan)).await?;
+        Ok(())
+    }
+}
+
 #[tokio::test(flavor = "multi_thread")]
-#[should_panic(expected = "the messages count as dismissed")]
-async fn redrives_the_messages_that_a_scan_of_an_earlier_release_has_passed() {
-    let redrive_messages = async {
+async fn redrives_the_messages_that_a_scan_of_an_earlier_release_has_passed() -> anyhow::Result<()>
+{
+    let mut cluster = reject_messages_in_version_2().await?;
+    cluster.pass_faults("sink", 3).await?;
+    cluster.run_command("rejections source --dismiss").await?;
+    cluster.activate_latest_version().await?;
+    let (first, second) =
+        tokio::join!(cluster.redrive_history("sink"), cluster.redrive_history("sink"));
+    assert!([first?, second?].contains(&json!([2, 0])), "the messages count as dismissed");
+    assert_eq!(cluster.redrive_history("sink").await?, json!([0, 0]));
+    cluster.wait_for_offset("sink", 6).await
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn redrives_no_passed_message_that_a_dismissal_can_have_covered() -> anyhow::Result<()> {
+    for selection in ["sink", "sink a"] {
         let mut cluster = reject_messages_in_version_2().await?;
-        let (client, key) = (&cluster.client, "a".to_owned());
-        let app = client.find_application("sink").await?;
-        let (inputs, dismissed_counts, call) = Default::default();
-        let (shard, end) = (client.locate_shard(app, &key), InputOffset(3));
-        let scan = Redrive { app, key, inputs, end, scans_history: true, dismissed_counts, call };
-        client.request_shard(shard, ShardRequest::Redrive(scan)).await?;
+        cluster.run_command(&format!("rejections {selection} --all --dismiss")).await?;
         cluster.activate_latest_version().await?;
-        cluster.redrive_history("sink").await
+        assert_eq!(cluster.redrive_history("sink").await?, json!([0, 0]));
+        cluster.wait_for_offset("sink", 4).await?;
+    }
+    Ok(())
+}
+
+/// A known issue: a redriven timer leaves no copy, so the shard cannot tell it from a passed one.
+#[tokio::test(flavor = "multi_thread")]
+#[should_panic(expected = "the timer counts as dismissed")]
+async fn redrives_the_timer_that_a_scan_of_an_earlier_release_has_passed() {
+    let redrive_timer = async {
+        let mut cluster = fail_timer_in_version_2().await?;
+        cluster.pass_faults("clock", 2).await?;
+        cluster.activate_latest_version().await?;
+        cluster.deploy_module("clock", &build_timer_module(FIXED_HANDLER), "").await?;
+        cluster.redrive_history("clock").await
     };
-    assert!(redrive_messages.await.unwrap() == json!([2, 0]), "the messages count as dismissed");
+    assert!(redrive_timer.await.unwrap() == json!([1, 0]), "the timer counts as dismissed");
 }
 
 #[tokio::test(flavor = "multi_thread")]
