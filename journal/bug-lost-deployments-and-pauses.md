@@ -22,9 +22,12 @@ would end later pauses of single keys in the intact shards.
 
 **Cost.** After a recovery of the metadata group, releases wait until every shard has a leader.
 
-**What remains.** Before format version 4 is active, the list cannot be stored. No complete fix exists there: version 3
-stays active only while a node runs release 0.3, which can lead the metadata group and accepts the release, or lead a shard and sends no
-report. A leader of this release could ask each shard before every release, which would protect some mixed clusters. That was not built. Expected failure:
-`a_release_reuses_no_lost_id_before_version_4`.
+**Before format version 4**, the list cannot be stored. A client whose release finds a recovery in the map therefore asks every shard itself, and waits until
+none has a deployment that the map lacks. The request names that recovery, and the leader refuses it after a later one, because a client retries a request
+across a recovery. Until version 4 is active, each release costs one more read of the map, and needs every shard if the group was ever recovered.
+
+**What remains.** No complete fix exists before version 4: version 3 stays active only while a node runs release 0.3. As a gateway it makes no check, as
+the metadata leader it ignores the named recovery, and as a shard's leader it reports no pause. The check also omits an application that the map has lost whole.
+Expected failure: `a_lost_pause_reaches_the_rewound_shards_before_version_4`.
 
 **Tests.** `crates/cli/tests/cluster/interface/lost_changes.rs`.

@@ -159,7 +159,7 @@ impl Client {
             });
             let (actor, copy) = (context.actor.clone(), Box::new(sent_change.clone()));
             let request = MetadataRequest::Change { change_id, actor, change: copy, expected };
-            map = match self.request_metadata(request).await? {
+            map = match self.request_change(&map, request).await? {
                 MetadataResponse::ClusterMap(current) => current,
                 response => return expect_variant!(response, MetadataResponse::Changed),
             };

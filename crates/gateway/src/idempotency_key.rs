@@ -74,7 +74,11 @@ pub(crate) struct ChangeKey(Option<Vec<u8>>, Option<ExpectedState>);
 fn parse_revision(value: &HeaderValue) -> Result<ExpectedState, ApiError> {
     let parse_ids = |(deployment, directive): (&str, &str)| {
         let deployment = DeploymentId(deployment.parse().ok()?);
-        Some(ExpectedState { deployment, directive: DirectiveId(directive.parse().ok()?) })
+        Some(ExpectedState {
+            deployment,
+            directive: DirectiveId(directive.parse().ok()?),
+            recovered_at: None,
+        })
     };
     value.to_str().ok().and_then(|text| parse_ids(text.split_once('.')?)).ok_or_else(|| {
         ApiError::new_invalid(format!(

@@ -124,8 +124,11 @@ impl Applications {
         expected: ExpectedState,
     ) -> bool {
         let Change::IssueDirective { directive: Directive { key, .. }, .. } = change else {
-            return ExpectedState::from_map(map, change)
-                .is_some_and(|actual| actual.deployment != expected.deployment);
+            return ExpectedState::from_map(map, change).is_some_and(|actual| {
+                actual.deployment != expected.deployment
+                    || (map.active_version < FormatVersion::V4
+                        && actual.recovered_at != expected.recovered_at)
+            });
         };
         let all = change.find_application(map).and_then(|app| self.directives.get(app.0 as usize));
         let mut newer =

@@ -46,19 +46,21 @@ pub enum MetadataRequest {
 pub struct ExpectedState {
     pub deployment: DeploymentId,
     pub directive: DirectiveId,
+    /// The metadata group's last recovery. Before format version 4, a release also needs that it is still
+    /// the last one, because its client has asked the shards for the deployments that it lost.
+    pub recovered_at: Option<Timestamp>,
 }
 
 impl ExpectedState {
     /// Returns `None` if `change` is no release, directive or end of a redrive.
     pub fn from_map(map: &ClusterMap, change: &Change) -> Option<Self> {
         change.get_app_name()?;
-        Some(change.find_application(map).map_or_else(Self::default, |app| {
-            let application = &map.applications[app.0 as usize];
-            Self {
-                deployment: application.latest_deployment,
-                directive: application.latest_directive,
-            }
-        }))
+        let application = change.find_application(map).map(|app| &map.applications[app.0 as usize]);
+        Some(Self {
+            deployment: application.map(|app| app.latest_deployment).unwrap_or_default(),
+            directive: application.map(|app| app.latest_directive).unwrap_or_default(),
+            recovered_at: map.recoveries.get(&GroupId::METADATA).copied(),
+        })
     }
 }
 

@@ -1,12 +1,15 @@
 //! Releases and pauses after the metadata group has lost changes that shards still have.
 
+use std::time::Duration;
+
 use serde_json::json;
 use tailfold_client::Client;
 use tailfold_cluster::LocalCluster;
 use tailfold_protocol::{
     Error, GroupId, NodeId, Role,
-    metadata::Change,
+    metadata::{Change, ExpectedState, MetadataRequest, MetadataResponse},
     shard::{ShardRequest, ShardResponse},
+    version::FormatVersion,
 };
 
 use super::{
@@ -50,8 +53,7 @@ async fn a_release_waits_for_the_shards_that_have_a_lost_deployment() {
     assert_eq!(deploy(&fixture, "third").await, 3);
 
     let (client, current) = rewind_groups(&mut fixture.cluster, &[GroupId(0)]).await;
-    let result =
-        client.with_timeout(std::time::Duration::from_secs(2)).roll_back("echo", None).await;
+    let result = client.with_timeout(Duration::from_secs(2)).roll_back("echo", None).await;
     assert!(matches!(result, Err(Error::Unavailable(_))), "{result:?}");
     fixture.cluster.start_node(current, &[]).unwrap();
     let app = client.find_application("echo").await.unwrap();
@@ -97,14 +99,7 @@ async fn a_lost_pause_and_a_lost_resumption_reach_the_rewound_shards() {
     }
 }
 
-/// A known issue: version 3 cannot store which shards have reported.
-#[tokio::test]
-#[should_panic(expected = "the rollback reused the id of a lost deployment")]
-async fn a_release_reuses_no_lost_id_before_version_4() {
-    let _permit = acquire_cluster_permit().await;
-    let directory = tempfile::tempdir().unwrap();
-    let (mut cluster, client) = start_version_3_cluster(directory.path()).await.unwrap();
-    deploy_echo_module(&client, 2, Default::default()).await.unwrap();
+async fn stop_last_version_3_node(cluster: &mut LocalCluster, client: &Client) {
     let get_applied_index = async |index| {
         let status = client.fetch_log_node_status(NodeId::new(Role::Log, index)).await.ok()?;
         Some(status.lanes.last()?.replicas.first()?.applied_index)
@@ -114,13 +109,62 @@ async fn a_release_reuses_no_lost_id_before_version_4() {
         let indexes = futures_util::future::join_all(indexes).await;
         indexes[2].is_some() && indexes.iter().all(|index| *index <= indexes[2])
     };
-    wait_until("log-2 has the deployment", is_caught_up).await.unwrap();
+    wait_until("log-2 has the changes", is_caught_up).await.unwrap();
     cluster.kill_node(NodeId::new(Role::Log, 2)).unwrap();
+}
+
+#[tokio::test]
+async fn a_release_reuses_no_lost_id_before_version_4() {
+    let _permit = acquire_cluster_permit().await;
+    let directory = tempfile::tempdir().unwrap();
+    let (mut cluster, client) = start_version_3_cluster(directory.path()).await.unwrap();
+    deploy_echo_module(&client, 2, Default::default()).await.unwrap();
+    stop_last_version_3_node(&mut cluster, &client).await;
     deploy_echo_module(&client, 3, Default::default()).await.unwrap();
 
-    let (client, _) = rewind_groups(&mut cluster, &[]).await;
+    let (client, current) = rewind_groups(&mut cluster, &[]).await;
     let change = Change::Rollback { app: "echo".into(), allows_state_change: false };
-    let result = client.apply_change(change, None).await;
+    let result =
+        client.with_timeout(Duration::from_secs(2)).apply_change(change.clone(), None).await;
     let id = result.map(|map| map.applications[0].latest_deployment.0);
-    assert_ne!(id, Ok(3), "the rollback reused the id of a lost deployment");
+    assert!(
+        matches!(id, Err(Error::Unavailable(_))),
+        "the rollback reused the id of a lost deployment: {id:?}"
+    );
+
+    // This request was checked before the recovery.
+    let state = ExpectedState::from_map(&client.get_cluster_map(), &change);
+    let expected = state.map(|state| ExpectedState { recovered_at: None, ..state });
+    let request =
+        MetadataRequest::Change { change_id: 1, actor: None, change: change.into(), expected };
+    assert!(matches!(client.request_metadata(request).await, Ok(MetadataResponse::ClusterMap(_))));
+
+    cluster.start_node(current, &[]).unwrap();
+    assert_eq!(client.roll_back("echo", None).await.unwrap().id.0, 4);
+    assert_eq!(client.fetch_cluster_map().await.unwrap().active_version, FormatVersion::V3);
+}
+
+/// A known issue: version 3 has no report with which a shard returns a pause.
+#[tokio::test]
+#[should_panic(expected = "the shards disagree on the pause")]
+async fn a_lost_pause_reaches_the_rewound_shards_before_version_4() {
+    let _permit = acquire_cluster_permit().await;
+    let directory = tempfile::tempdir().unwrap();
+    let (mut cluster, client) = start_version_3_cluster(directory.path()).await.unwrap();
+    stop_last_version_3_node(&mut cluster, &client).await;
+    client.pause_workloads("echo", None, None).await.unwrap();
+
+    let (client, current) = rewind_groups(&mut cluster, &[GroupId(0)]).await;
+    cluster.start_node(current, &[]).unwrap();
+    // Each shard installs the deployment after the directives that precede it.
+    deploy_echo_module(&client, 2, Default::default()).await.unwrap();
+    let app = client.find_application("echo").await.unwrap();
+    let is_paused = async |shard| match client
+        .request_shard(GroupId(shard), ShardRequest::DescribeApplication { app })
+        .await
+    {
+        Ok(ShardResponse::Application(status)) => status.is_paused,
+        other => panic!("{other:?}"),
+    };
+    assert_eq!(is_paused(0).await, is_paused(1).await, "the shards disagree on the pause");
 }
