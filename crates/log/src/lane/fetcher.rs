@@ -9,6 +9,9 @@
 //! Transfers whose pieces have timed out also share a limit for the whole node, because many
 //! connections on a slow link lose so many packets that some receive nothing.
 //!
+//! While a reply is overdue, a hedged transfer asks another source within the fixed time, because
+//! that source can have recovered. The first transfer to complete cancels the other.
+//!
 //! A replica that cannot continue accepts a peer's damaged files, but only after it has asked every
 //! other reachable peer for intact ones.
 
@@ -58,12 +61,17 @@ enum Stage {
     Failed(String),
 }
 
-/// One of a node's `MAX_CONCURRENT_FETCHES` transfers that follow the timeout of a piece.
+/// One more for a hedged transfer, which slow transfers would otherwise exclude.
+fn get_fetch_limit(is_hedged: bool) -> usize {
+    MAX_CONCURRENT_FETCHES + usize::from(is_hedged)
+}
+
+/// One of a node's limited number of transfers that follow the timeout of a piece.
 struct SlowFetchPermit(Arc<AtomicUsize>);
 
 impl SlowFetchPermit {
-    fn try_acquire(fetch_count: &Arc<AtomicUsize>) -> Option<Self> {
-        let increment = |count| (count < MAX_CONCURRENT_FETCHES).then_some(count + 1);
+    fn try_acquire(fetch_count: &Arc<AtomicUsize>, is_hedged: bool) -> Option<Self> {
+        let increment = |count| (count < get_fetch_limit(is_hedged)).then_some(count + 1);
         fetch_count.fetch_update(Ordering::Relaxed, Ordering::Relaxed, increment).ok()?;
         Some(Self(fetch_count.clone()))
     }
@@ -76,16 +84,31 @@ impl Drop for SlowFetchPermit {
 }
 
 struct Fetch {
+    group: GroupId,
     source: NodeId,
     min_index: LogIndex,
     /// Whether the replica cannot continue, and no other source is left to try.
     accepts_damage: bool,
     connection: ConnectionId,
     stage: Stage,
+    started_at: MonotonicTime,
+    /// The end of the fixed time for the current reply.
     deadline: MonotonicTime,
+    /// Replaces `deadline` if it is later. Received bytes extend it, unless the transfer `is_hedged`.
+    progress_deadline: MonotonicTime,
+    /// Whether it started beside an overdue transfer of its group.
+    is_hedged: bool,
     /// The bytes that `connection` had received at the last poll.
     received_bytes: u64,
     _permit: Option<SlowFetchPermit>,
+}
+
+impl Fetch {
+    /// Returns whether the transfer continues only because its bytes are arriving.
+    fn is_overdue(&self, now: MonotonicTime) -> bool {
+        matches!(self.stage, Stage::AwaitingManifest(_) | Stage::AwaitingPiece(..))
+            && (self.deadline..self.progress_deadline).contains(&now)
+    }
 }
 
 /// The failed transfers since a replica began to need a checkpoint.
@@ -105,12 +128,13 @@ impl Attempts {
     }
 
     /// Returns the reachable source whose last failure is the oldest, and whether `replica` accepts
-    /// damaged files from it.
+    /// damaged files from it. Excludes `current_source`, whose transfer can still yield intact files.
     fn select_source(
         &self,
         lane: &LaneInfo,
         peers: &mut Peers,
         replica: &mut Replica,
+        current_source: Option<NodeId>,
     ) -> Option<(NodeId, bool)> {
         let mut sources = replica.list_checkpoint_sources();
         if replica.needs_replacement() && !self.damaged_sources.is_empty() {
@@ -119,7 +143,7 @@ impl Attempts {
             sources.extend(nodes.filter(|node| *node != lane.get_node_id()));
             sources.iter().for_each(|node| peers.require_link(*node));
         }
-        sources.retain(|node| peers.get_health(*node).is_some());
+        sources.retain(|node| peers.get_health(*node).is_some() && Some(*node) != current_source);
         let source = *sources.iter().min_by_key(|node| self.failure_times.get(node))?;
         // A voter with one reachable peer can be needed for the majority, and does not copy twice.
         let is_last_source = self.damaged_sources.contains(&source)
@@ -128,6 +152,7 @@ impl Attempts {
         let is_settled = replica.get_raft().get_next_committed_entry().is_none()
             && !replica.get_store().is_flushing();
         let accepts_damage = replica.needs_replacement()
+            && current_source.is_none()
             && (replica.get_store().has_damage() || (is_settled && is_last_source));
         Some((source, accepts_damage))
     }
@@ -135,7 +160,8 @@ impl Attempts {
 
 #[derive(Default)]
 pub struct Fetcher {
-    fetches: BTreeMap<GroupId, Fetch>,
+    /// At most two for each group.
+    fetches: BTreeMap<ConnectionId, Fetch>,
     attempts: BTreeMap<GroupId, Attempts>,
     /// The earliest time at which the rate limit permits another request.
     resume_at: MonotonicTime,
@@ -144,23 +170,20 @@ pub struct Fetcher {
 impl Fetcher {
     /// Returns the group whose checkpoint is being fetched on `connection`.
     pub fn find_group(&self, connection: ConnectionId) -> Option<GroupId> {
-        self.fetches
-            .iter()
-            .find(|(_, fetch)| fetch.connection == connection)
-            .map(|(group, _)| *group)
+        self.fetches.get(&connection).map(|fetch| fetch.group)
     }
 
     pub fn handle_disconnection(&mut self, connection: ConnectionId) {
-        for fetch in self.fetches.values_mut().filter(|fetch| fetch.connection == connection) {
-            if !matches!(fetch.stage, Stage::Loading(_)) {
-                fetch.stage = Stage::Failed("the connection was closed".into());
-            }
+        if let Some(fetch) = self.fetches.get_mut(&connection)
+            && !matches!(fetch.stage, Stage::Loading(_))
+        {
+            fetch.stage = Stage::Failed("the connection was closed".into());
         }
     }
 
     pub fn cancel_fetch(&mut self, network: &mut dyn Network, group: GroupId) {
-        if let Some(fetch) = self.fetches.remove(&group) {
-            network.close(fetch.connection);
+        for (connection, _) in self.fetches.extract_if(.., |_, fetch| fetch.group == group) {
+            network.close(connection);
         }
     }
 
@@ -173,31 +196,44 @@ impl Fetcher {
         replicas: &mut BTreeMap<GroupId, Replica>,
     ) {
         let now = lane.now.monotonic;
-        let idle = replicas.iter_mut().filter(|(group, _)| !self.fetches.contains_key(group));
-        let needs = idle.filter_map(|(group, replica)| {
+        let needs = replicas.iter_mut().filter_map(|(group, replica)| {
             let attempts = self.attempts.entry(*group).or_default();
+            let mut fetches = self.fetches.values().filter(|fetch| fetch.group == *group);
+            let current = fetches.next();
+            if fetches.next().is_some() || current.is_some_and(|fetch| !fetch.is_overdue(now)) {
+                return None;
+            }
             let Some(min_index) = replica.get_needed_checkpoint_index() else {
                 attempts.clear_failures();
                 return None;
             };
-            let (source, accepts_damage) = attempts.select_source(lane, peers, replica)?;
+            let current_source = current.map(|fetch| fetch.source);
+            let (source, accepts_damage) =
+                attempts.select_source(lane, peers, replica, current_source)?;
+            // The interval between a source's hedged transfers doubles, so that few of them share
+            // the link if it is this node's that is slow.
+            let hedge_at = current.map(|fetch| {
+                let failed_at = attempts.failure_times.get(&source).copied().unwrap_or_default();
+                failed_at + failed_at.duration_since(fetch.started_at)
+            });
             Some((
-                attempts.next_start_at,
+                hedge_at.unwrap_or(attempts.next_start_at),
                 *group,
                 min_index,
                 accepts_damage,
+                current.is_some(),
                 lane.map.get_target(source, lane.id)?,
             ))
         });
         let mut needs: Vec<_> = needs.filter(|(start_at, ..)| *start_at <= now).collect();
         needs.sort_by_key(|(start_at, ..)| *start_at);
-        for (_, group, min_index, accepts_damage, target) in needs {
-            if self.fetches.len() == MAX_CONCURRENT_FETCHES {
-                break;
+        for (_, group, min_index, accepts_damage, is_hedged, target) in needs {
+            if self.fetches.len() >= get_fetch_limit(is_hedged) {
+                continue;
             }
-            let is_slow = self.attempts[&group].has_piece_timeout;
+            let is_slow = is_hedged || self.attempts[&group].has_piece_timeout;
             let permit = is_slow
-                .then(|| SlowFetchPermit::try_acquire(&lane.node.slow_fetch_count))
+                .then(|| SlowFetchPermit::try_acquire(&lane.node.slow_fetch_count, is_hedged))
                 .flatten();
             if is_slow && permit.is_none() {
                 continue;
@@ -207,27 +243,31 @@ impl Fetcher {
             let deadline = now + REPLY_TIMEOUT;
             let source = target.node;
             let fetch = Fetch {
+                group,
                 source,
                 min_index,
                 accepts_damage,
                 connection,
                 stage,
+                started_at: now,
                 deadline,
+                progress_deadline: deadline,
+                is_hedged,
                 received_bytes: 0,
                 _permit: permit,
             };
-            self.fetches.insert(group, fetch);
+            self.fetches.insert(connection, fetch);
         }
     }
 
     pub fn handle_reply(
         &mut self,
         lane: &LaneInfo,
-        group: GroupId,
+        connection: ConnectionId,
         replica: &mut Replica,
         reply: TransferMessage,
     ) {
-        let Some(fetch) = self.fetches.get_mut(&group) else { return };
+        let Some(fetch) = self.fetches.get_mut(&connection) else { return };
         fetch.stage = match (std::mem::replace(&mut fetch.stage, Stage::Completed), reply) {
             (Stage::AwaitingManifest(_), TransferMessage::NotReady) => {
                 Stage::Starting(lane.now.monotonic + NOT_READY_DELAY)
@@ -270,7 +310,9 @@ impl Fetcher {
         replicas: &mut BTreeMap<GroupId, Replica>,
     ) -> Result<Option<MonotonicTime>, NodeError> {
         let now = io.lane.now.monotonic;
-        for (group, mut fetch) in std::mem::take(&mut self.fetches) {
+        for connection in Vec::from_iter(self.fetches.keys().copied()) {
+            let Some(mut fetch) = self.fetches.remove(&connection) else { continue };
+            let group = fetch.group;
             let replica = replicas.get_mut(&group).expect("a removal cancels the fetch");
             let received_bytes = io.network.get_received_bytes(fetch.connection);
             let is_retry = (self.attempts.get(&group))
@@ -278,16 +320,18 @@ impl Fetcher {
             // `NotReady` replies are no progress.
             if std::mem::replace(&mut fetch.received_bytes, received_bytes) != received_bytes
                 && is_retry
+                && !fetch.is_hedged
                 && !matches!(fetch.stage, Stage::Starting(_))
             {
-                fetch.deadline = now + REPLY_TIMEOUT;
+                fetch.progress_deadline = now + REPLY_TIMEOUT;
             }
             let stage = std::mem::replace(&mut fetch.stage, Stage::Completed);
             fetch.stage = self.advance_stage(io, (group, replica), &mut fetch, stage)?;
             let attempts = self.attempts.entry(group).or_default();
             match &fetch.stage {
                 Stage::Completed => {
-                    *attempts = Attempts { next_start_at: now, ..Attempts::default() }
+                    *attempts = Attempts { next_start_at: now, ..Attempts::default() };
+                    self.cancel_fetch(io.network, group);
                 }
                 Stage::Failed(reason) => {
                     tracing::info!(%group, reason, "a checkpoint transfer failed and will be retried");
@@ -295,7 +339,7 @@ impl Fetcher {
                     attempts.next_start_at = now + RETRY_DELAY;
                 }
                 _ => {
-                    self.fetches.insert(group, fetch);
+                    self.fetches.insert(connection, fetch);
                     continue;
                 }
             }
@@ -355,7 +399,7 @@ impl Fetcher {
                 None => Stage::Loading(job),
             },
             stage @ Stage::Failed(_) => stage,
-            stage if now >= fetch.deadline => {
+            stage if now >= fetch.deadline.max(fetch.progress_deadline) => {
                 self.attempts.entry(group).or_default().has_piece_timeout |=
                     matches!(stage, Stage::AwaitingPiece(..));
                 Stage::Failed("the peer did not reply in time".into())
@@ -391,9 +435,12 @@ mod tests {
     #[test]
     fn a_slow_fetch_waits_for_a_permit_of_the_node() {
         let fetch_count = Arc::default();
-        let acquire_permit = || SlowFetchPermit::try_acquire(&fetch_count);
+        let acquire_permit = || SlowFetchPermit::try_acquire(&fetch_count, false);
         let mut permits = Vec::from_iter(std::iter::from_fn(acquire_permit).take(100));
         assert_eq!(permits.len(), MAX_CONCURRENT_FETCHES);
+        let hedged_permit = SlowFetchPermit::try_acquire(&fetch_count, true).unwrap();
+        assert!(SlowFetchPermit::try_acquire(&fetch_count, true).is_none());
+        drop(hedged_permit);
         permits.pop();
         assert!(acquire_permit().is_some());
     }

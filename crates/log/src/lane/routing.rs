@@ -203,7 +203,7 @@ impl Lane {
                 Some(group) => {
                     let replica =
                         self.replicas.get_mut(&group).expect("a removal cancels the fetch");
-                    self.fetcher.handle_reply(&lane.info, group, replica, message);
+                    self.fetcher.handle_reply(&lane.info, connection, replica, message);
                 }
                 None if is_removed => {
                     self.close_connection(network, session, "the node was removed")

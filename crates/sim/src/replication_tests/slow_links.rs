@@ -152,7 +152,6 @@ fn a_checkpoint_transfer_leaves_a_slow_source() {
 }
 
 #[test]
-#[should_panic(expected = "the transfer stays on the slow source")]
 fn a_checkpoint_transfer_returns_to_a_fast_source_that_was_frozen() {
     require_catch_up_from_fast_source(true);
 }
