@@ -222,10 +222,10 @@ impl NodeState {
     }
 
     pub fn is_wal_out_of_space(&self) -> bool {
-        self.is_wal_out_of_space.load(Ordering::Relaxed)
+        self.is_wal_out_of_space.load(Ordering::Relaxed) || self.wal.is_overflow_missing()
     }
 
     pub fn is_disk_full(&self) -> bool {
-        self.is_disk_full.load(Ordering::Relaxed)
+        self.is_disk_full.load(Ordering::Relaxed) || self.wal.is_overflow_missing()
     }
 }

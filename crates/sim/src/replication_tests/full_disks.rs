@@ -89,7 +89,6 @@ fn a_full_disk_of_the_leader_alone_fails_no_append() {
 }
 
 #[test]
-#[should_panic(expected = "no replica reports a reachable leader")]
 fn a_burst_of_steps_leaves_the_reserve_of_a_full_disk_to_elections() {
     run_scenario(3, 3, |simulation, nodes| {
         let agents = simulation.world.list_nodes(Role::Agent);

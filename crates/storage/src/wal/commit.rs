@@ -155,18 +155,35 @@ impl Committer {
         Ok(FrameOutcome::Durable)
     }
 
-    /// Writes the next frame. On a full disk, tries an empty frame that retires files instead.
+    /// Writes the next frame. On a full disk, first retires files with an empty frame, and then uses
+    /// the overflow file.
     fn commit_batches(
         &mut self,
         shared: &Shared,
         batches: &[Batch],
     ) -> Result<FrameOutcome, WalError> {
-        let outcome = self.write_frame(shared, batches)?;
+        let mut outcome = self.write_frame(shared, batches)?;
         if matches!(outcome, FrameOutcome::DiskFull) && shared.index.lock().can_retire_files() {
             self.write_frame(shared, &[])?;
-            return self.write_frame(shared, batches);
+            outcome = self.write_frame(shared, batches)?;
+        }
+        if matches!(outcome, FrameOutcome::DiskFull) && self.select_overflow_file(shared) {
+            outcome = self.write_frame(shared, batches)?;
         }
         Ok(outcome)
+    }
+
+    /// Makes the next frame start the overflow file, if one exists and the failed frame cannot be valid.
+    fn select_overflow_file(&mut self, shared: &Shared) -> bool {
+        let mut index = shared.index.lock();
+        let Some(file) = index.overflow_file.take_if(|_| !self.has_failed_frame) else {
+            return false;
+        };
+        shared.is_overflow_missing.store(true, Ordering::Relaxed);
+        if let Some(undersized) = self.next_file.replace(file) {
+            index.add_spare(WalFile { has_retired_frames: true, ..undersized });
+        }
+        true
     }
 }
 

@@ -73,6 +73,8 @@ pub(super) struct Index {
     pub files: BTreeMap<u64, RetainedFile>,
     /// Pre-written and retired files, in increasing size.
     pub spares: Vec<WalFile>,
+    /// Used only for a frame that does not fit on the disk otherwise.
+    pub overflow_file: Option<WalFile>,
     /// The newest retained file that is known to be damaged.
     pub damaged_sequence: Option<u64>,
     /// Whether a full disk prevented the replacement of a consumed spare file.
@@ -154,6 +156,15 @@ impl Index {
     pub fn add_spare(&mut self, file: WalFile) {
         let position = self.spares.partition_point(|spare| spare.size_bytes < file.size_bytes);
         self.spares.insert(position, file);
+    }
+
+    /// Makes an unused spare of at least `size_bytes` the overflow file, unless no other file exists.
+    pub fn select_overflow_file(&mut self, size_bytes: u64) {
+        if size_bytes > 0 && self.files.len() + self.spares.len() > 1 {
+            let is_suitable =
+                |spare: &mut WalFile| spare.size_bytes >= size_bytes && !spare.has_retired_frames;
+            self.overflow_file = self.spares.extract_if(.., is_suitable).next();
+        }
     }
 
     /// Schedules the file for retirement, unless it is already retired.

@@ -69,6 +69,7 @@ enum PoolChange {
     Create {
         size_bytes: u64,
     },
+    CreateOverflow,
     /// Creates a spare of `size_bytes`, and only then deletes the one at `path`.
     Replace {
         path: PathBuf,
@@ -98,12 +99,20 @@ fn plan_pool_change(
     if has_excess {
         return Some(PoolChange::Delete(index.spares.remove(0)));
     }
-    index.spares.iter_mut().filter(|spare| spare.has_retired_frames).find_map(|spare| {
+    let mut used_spares = index.spares.iter_mut().filter(|spare| spare.has_retired_frames);
+    let replacement = used_spares.find_map(|spare| {
         spare.replace_at.get_or_insert(now + MAX_RETIRED_FRAME_AGE);
         // A replacement that lacks space is attempted again after the same time.
         spare.replace_at.take_if(|replace_at| now >= *replace_at)?;
         Some(PoolChange::Replace { path: spare.path.clone(), size_bytes: spare.size_bytes })
-    })
+    });
+    let needs_overflow = index.overflow_file.is_none() && config.overflow_file_size_bytes > 0;
+    replacement.or(needs_overflow.then_some(PoolChange::CreateOverflow))
+}
+
+/// A new file leaves at least its own size to other writers.
+pub(super) fn has_space_for_file(size_bytes: u64, available_bytes: u64) -> bool {
+    2 * size_bytes <= available_bytes
 }
 
 pub(super) fn start_due_jobs(shared: &Arc<Shared>, executor: &dyn Executor, now: MonotonicTime) {
@@ -144,7 +153,9 @@ fn apply_pool_change(
     file_number: u64,
 ) -> Result<(), WalError> {
     let (config, file_system) = (&shared.config, &*shared.file_system);
+    let is_overflow = matches!(change, PoolChange::CreateOverflow);
     let (sizes_bytes, replaced_path) = match change {
+        PoolChange::CreateOverflow => ([config.overflow_file_size_bytes; 2], None),
         PoolChange::Create { size_bytes } => ([size_bytes, config.min_file_size_bytes], None),
         PoolChange::Replace { path, size_bytes } => ([size_bytes; 2], Some(path)),
         PoolChange::Delete(file) => {
@@ -155,7 +166,7 @@ fn apply_pool_change(
         .get_available_bytes(&config.directory)
         .map_err(attach_path(&config.directory))?;
     let path = get_file_path(&config.directory, file_number);
-    let size_bytes = sizes_bytes.into_iter().find(|size| 2 * size <= available_bytes);
+    let size_bytes = sizes_bytes.into_iter().find(|size| has_space_for_file(*size, available_bytes));
     let is_growing_fast = shared.schedule.lock().is_growing_fast;
     let needs_zeros = !is_growing_fast
         && shared.index.lock().get_mean_frame_bytes() < MIN_FRAME_BYTES_WITHOUT_ZEROS;
@@ -172,6 +183,11 @@ fn apply_pool_change(
         result => result.transpose().map_err(attach_path(&path))?,
     };
     let mut index = shared.index.lock();
+    if is_overflow {
+        shared.is_overflow_missing.store(file.is_none(), Ordering::Relaxed);
+        index.overflow_file = file;
+        return Ok(());
+    }
     index.is_reserve_short = file.is_none() && index.spares.len() < RESERVE_FILE_COUNT;
     let Some(file) = file else { return Ok(()) };
     index.add_spare(file);

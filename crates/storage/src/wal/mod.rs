@@ -29,7 +29,7 @@ use std::{
     path::{Path, PathBuf},
     sync::{
         Arc, OnceLock,
-        atomic::{AtomicBool, AtomicU64},
+        atomic::{AtomicBool, AtomicU64, Ordering},
     },
     time::Duration,
 };
@@ -58,6 +58,9 @@ pub struct WalConfig {
     /// The size of the first files. Later files grow with the retained data.
     pub min_file_size_bytes: u64,
     pub max_file_size_bytes: u64,
+    /// The size of a spare file that is used only after a write has failed on a full disk. It takes the
+    /// entries that are in flight then, and leaves the rest to elections. 0 means no such file.
+    pub overflow_file_size_bytes: u64,
     /// Past this size [`Wal::list_groups_to_checkpoint`] names the groups that pin the oldest
     /// file. Lowered to a quarter of the usable space on a small disk.
     pub max_retained_bytes: u64,
@@ -71,6 +74,7 @@ impl WalConfig {
             directory: directory.into(),
             min_file_size_bytes: 1 << 20,
             max_file_size_bytes: 64 << 20,
+            overflow_file_size_bytes: 32 << 20,
             max_retained_bytes: 1 << 30,
             scrub_interval: Duration::from_secs(30),
         }
@@ -169,6 +173,8 @@ struct Shared {
     durable_ticket: AtomicU64,
     /// Set when a spare file was consumed, to start maintenance before its next deadline.
     needs_spare: AtomicBool,
+    /// Whether a full disk has left the WAL without an overflow file. Changed under the lock of `index`.
+    is_overflow_missing: AtomicBool,
     failure: OnceLock<WalError>,
 }
 
@@ -229,6 +235,11 @@ impl Wal {
     /// new inputs. Once the reserve is used up, batches wait for space.
     pub fn is_out_of_space(&self) -> bool {
         let is_reserve_short = self.0.index.lock().is_reserve_short;
-        is_reserve_short || self.0.queue.lock().is_waiting_for_space
+        is_reserve_short || self.is_overflow_missing() || self.0.queue.lock().is_waiting_for_space
+    }
+
+    /// Returns the most urgent cause of [`Self::is_out_of_space`], and takes no lock.
+    pub fn is_overflow_missing(&self) -> bool {
+        self.0.is_overflow_missing.load(Ordering::Relaxed)
     }
 }

@@ -34,6 +34,7 @@ impl Harness {
         let config = WalConfig {
             min_file_size_bytes: 32 << 10,
             max_file_size_bytes: 64 << 10,
+            overflow_file_size_bytes: 0,
             max_retained_bytes: 256 << 10,
             scrub_interval: Duration::from_secs(1),
             ..WalConfig::new(directory)
@@ -293,6 +294,58 @@ fn uses_its_reserve_on_a_full_disk_and_resumes_after_a_release_or_new_space() {
     assert!(!harness.wal.is_out_of_space());
     let expected: Vec<_> = (8..=last_index).map(|index| create_entry(index, 1, 1000)).collect();
     assert_eq!(Harness::open(&disk).unwrap().1.groups[&GROUP].entries, expected);
+}
+
+const OVERFLOW_BYTES: usize = 256 << 10;
+
+fn open_with_overflow_file(disk: &MemoryFileSystem) -> (Harness, Recovery) {
+    let config = WalConfig {
+        min_file_size_bytes: 32 << 10,
+        overflow_file_size_bytes: OVERFLOW_BYTES as u64,
+        ..WalConfig::new(DIRECTORY)
+    };
+    Harness::open_with_config(config, Arc::new(disk.clone())).unwrap()
+}
+
+/// Restarts on a full disk, and submits entry 2 with `size_bytes` and then a vote.
+fn require_vote_after_entry(size_bytes: usize) -> (MemoryFileSystem, Harness) {
+    let disk = MemoryFileSystem::new();
+    let mut harness = open_with_overflow_file(&disk).0;
+    assert!(harness.append_entries(1..=1));
+    harness.advance_time(1).unwrap();
+    disk.set_capacity_bytes(Some(0));
+    let mut harness = open_with_overflow_file(&disk).0;
+    harness.advance_time(1).unwrap();
+    assert!(!harness.wal.is_out_of_space());
+    let entries = vec![create_entry(2, 1, size_bytes)];
+    harness.writer.submit(vec![Record::Entries { group: GROUP, entries }]);
+    let vote = harness.writer.submit(vec![Record::HardState { group: GROUP, state: "vote".into() }]);
+    assert_eq!(harness.advance_time(1).unwrap(), vote, "the vote waits for space");
+    (disk, harness)
+}
+
+#[test]
+fn writes_a_frame_that_exceeds_the_spares_of_a_full_disk_to_the_overflow_file() {
+    let (disk, harness) = require_vote_after_entry(OVERFLOW_BYTES / 2);
+    assert!(harness.wal.is_overflow_missing());
+    disk.lose_power(1);
+    let (mut harness, recovery) = open_with_overflow_file(&disk);
+    let expected = RecoveredGroup {
+        hard_state: Some("vote".into()),
+        entries: vec![create_entry(1, 1, 1000), create_entry(2, 1, OVERFLOW_BYTES / 2)],
+    };
+    assert_eq!(recovery.groups[&GROUP], expected);
+    assert!(!recovery.has_ambiguous_tail && harness.wal.is_out_of_space());
+    disk.set_capacity_bytes(None);
+    harness.advance_time(1).unwrap();
+    assert!(!harness.wal.is_out_of_space());
+}
+
+/// Known issue: batches become durable in order, so one that does not fit blocks every vote.
+#[test]
+#[should_panic(expected = "the vote waits for space")]
+fn entries_that_exceed_the_overflow_file_leave_space_for_a_vote() {
+    require_vote_after_entry(OVERFLOW_BYTES);
 }
 
 /// Returns a log of 65 entries in a file of 512 KiB, whose next frame is written with zeros after it.
