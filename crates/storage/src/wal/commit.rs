@@ -47,6 +47,9 @@ pub(super) struct Committer {
     /// system. That frame can be valid, so the next attempt must overwrite it: recovery refuses two
     /// frames with one sequence. Its batches stay queued, so recovering it after a crash is harmless.
     has_failed_frame: bool,
+    /// Whether the last frame has retired an expired file. It needs a successor, because recovery
+    /// would look for that file if the frame were damaged.
+    has_retired_expired_file: bool,
     encoder: FrameEncoder,
     frame_counter: metrics::Counter,
     byte_counter: metrics::Counter,
@@ -63,6 +66,7 @@ impl Committer {
             next_sequence,
             next_file: None,
             has_failed_frame: false,
+            has_retired_expired_file: false,
             encoder: FrameEncoder::default(),
             frame_counter: metrics::counter!("tailfold_wal_frames_total"),
             byte_counter: metrics::counter!("tailfold_wal_written_bytes_total"),
@@ -78,7 +82,7 @@ impl Committer {
             let mut index = shared.index.lock();
             let current = index.files.values().next_back().cloned();
             let required_bytes = self.encoder.get_padded_size_bytes() + RESERVED_BYTES;
-            let should_roll = index.is_current_file_damaged()
+            let should_roll = index.is_current_file_obsolete()
                 || current.as_ref().is_none_or(|current| {
                     current.written_bytes + required_bytes > current.file.size_bytes
                 });
@@ -150,6 +154,7 @@ impl Committer {
         for record in batches.iter().flat_map(|batch| &batch.records) {
             index.apply_record(record);
         }
+        self.has_retired_expired_file = is_retiring && index.expired_sequence.is_some();
         index.retire_files(first_retained_sequence);
         self.next_sequence += 1;
         Ok(FrameOutcome::Durable)
@@ -223,7 +228,7 @@ pub(super) fn run_commit_job(shared: &Shared) {
             }
             Ok(FrameOutcome::Durable) => {}
         }
-        queue.is_tail_unsealed = !batches.is_empty();
+        queue.is_tail_unsealed = !batches.is_empty() || committer.has_retired_expired_file;
         queue.is_waiting_for_space &= !queue.batches.is_empty();
         queue.is_committing = !queue.batches.is_empty();
         shared.durable_ticket.fetch_add(batches.len() as u64, Ordering::Release);

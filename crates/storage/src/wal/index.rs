@@ -77,6 +77,8 @@ pub(super) struct Index {
     pub overflow_file: Option<WalFile>,
     /// The newest retained file that is known to be damaged.
     pub damaged_sequence: Option<u64>,
+    /// The newest retained file that must be retired for its age.
+    pub expired_sequence: Option<u64>,
     /// Whether a full disk prevented the replacement of a consumed spare file.
     pub is_reserve_short: bool,
 }
@@ -147,9 +149,13 @@ impl Index {
         while let Some(entry) =
             self.files.first_entry().filter(|entry| *entry.key() < first_retained_sequence)
         {
+            // An expired file is replaced at once, or an idle WAL would reuse it without erasing it.
+            let replace_at =
+                (Some(*entry.key()) <= self.expired_sequence).then_some(MonotonicTime(0));
             let file = entry.remove().file;
-            self.add_spare(WalFile { has_retired_frames: true, replace_at: None, ..file });
+            self.add_spare(WalFile { has_retired_frames: true, replace_at, ..file });
         }
+        self.expired_sequence.take_if(|sequence| *sequence < first_retained_sequence);
         self.damaged_sequence.take_if(|sequence| *sequence < first_retained_sequence);
     }
 
@@ -178,8 +184,13 @@ impl Index {
         }
     }
 
-    pub fn is_current_file_damaged(&self) -> bool {
-        self.damaged_sequence.is_some() && self.damaged_sequence == self.get_current_sequence()
+    /// Returns the newest file that must be retired whatever the WAL's size.
+    fn get_obsolete_sequence(&self) -> Option<u64> {
+        self.damaged_sequence.max(self.expired_sequence)
+    }
+
+    pub fn is_current_file_obsolete(&self) -> bool {
+        self.get_obsolete_sequence().is_some_and(|last| Some(last) == self.get_current_sequence())
     }
 
     pub fn get_retained_bytes(&self) -> u64 {
@@ -212,7 +223,7 @@ impl Index {
             || (needed_bytes > max_retained_bytes / 8 && is_mostly_padding());
         let is_evictable = Some(oldest_sequence) != self.get_current_sequence();
         let evicted_sequence = (is_too_large && is_evictable).then_some(oldest_sequence);
-        let Some(evicted_sequence) = evicted_sequence.max(self.damaged_sequence) else {
+        let Some(evicted_sequence) = evicted_sequence.max(self.get_obsolete_sequence()) else {
             return Vec::new();
         };
         let find_last_pinned_index = |runs: &VecDeque<Run>| {

@@ -31,7 +31,8 @@ const MIN_GROWTH_SAMPLE_INTERVAL: Duration = Duration::from_millis(100);
 /// The number of spare files that make up the reserve.
 const RESERVE_FILE_COUNT: usize = 2;
 /// A spare file that is not reused for this long is replaced by an empty one, so that its inputs do
-/// not outlive the audit horizon. Far above the time in which a busy node reuses its files.
+/// not outlive the audit horizon, and a retained file expires. Far above the time in which a busy node
+/// reuses its files.
 pub(super) const MAX_RETIRED_FRAME_AGE: Duration = Duration::from_secs(3600);
 
 #[derive(Default)]
@@ -41,6 +42,8 @@ pub(super) struct Schedule {
     is_scrubbing: bool,
     next_scrub_at: Option<MonotonicTime>,
     last_scrubbed_sequence: u64,
+    /// A time, and the file that expires then unless it is retired.
+    next_expiry: Option<(MonotonicTime, u64)>,
     /// The time and the retained bytes of the last sample.
     growth_sample: Option<(MonotonicTime, u64)>,
     is_growing_fast: bool,
@@ -49,6 +52,14 @@ pub(super) struct Schedule {
 impl Schedule {
     pub fn new(next_file_number: u64) -> Self {
         Self { next_file_number, ..Self::default() }
+    }
+
+    /// Returns the file that was the current one `MAX_RETIRED_FRAME_AGE` ago, once for each such period.
+    fn take_due_expiry(&mut self, index: &Index, now: MonotonicTime) -> Option<u64> {
+        // While a group pins an expired file, another expiry would only add a file.
+        let current = index.get_current_sequence().filter(|_| index.expired_sequence.is_none())?;
+        self.next_expiry.get_or_insert((now + MAX_RETIRED_FRAME_AGE, current));
+        self.next_expiry.take_if(|(expires_at, _)| now >= *expires_at).map(|(_, sequence)| sequence)
     }
 
     fn sample_growth(&mut self, now: MonotonicTime, retained_bytes: u64) {
@@ -137,8 +148,12 @@ pub(super) fn start_due_jobs(shared: &Arc<Shared>, executor: &dyn Executor, now:
     let next_scrub_at = now + shared.config.scrub_interval;
     if !schedule.is_scrubbing && now >= *schedule.next_scrub_at.get_or_insert(next_scrub_at) {
         (schedule.is_scrubbing, schedule.next_scrub_at) = (true, Some(next_scrub_at));
+        let expired_sequence = schedule.take_due_expiry(&shared.index.lock(), now);
         let (shared, last_sequence) = (shared.clone(), schedule.last_scrubbed_sequence);
         let job = move || {
+            if let Some(sequence) = expired_sequence {
+                expire_file(&shared, sequence);
+            }
             let sequence = scrub_next_file(&shared, last_sequence);
             let mut schedule = shared.schedule.lock();
             (schedule.is_scrubbing, schedule.last_scrubbed_sequence) = (false, sequence);
@@ -166,7 +181,8 @@ fn apply_pool_change(
         .get_available_bytes(&config.directory)
         .map_err(attach_path(&config.directory))?;
     let path = get_file_path(&config.directory, file_number);
-    let size_bytes = sizes_bytes.into_iter().find(|size| has_space_for_file(*size, available_bytes));
+    let size_bytes =
+        sizes_bytes.into_iter().find(|size| has_space_for_file(*size, available_bytes));
     let is_growing_fast = shared.schedule.lock().is_growing_fast;
     let needs_zeros = !is_growing_fast
         && shared.index.lock().get_mean_frame_bytes() < MIN_FRAME_BYTES_WITHOUT_ZEROS;
@@ -229,6 +245,20 @@ pub(super) fn create_spare_file(
         has_retired_frames: false,
         replace_at: None,
     })
+}
+
+/// Schedules the file for retirement, if the disk can replace the spare that this takes. Blocks.
+fn expire_file(shared: &Shared, sequence: u64) {
+    let config = &shared.config;
+    let size_bytes = config.max_file_size_bytes.max(config.min_file_size_bytes);
+    let has_space = (shared.file_system.get_available_bytes(&config.directory))
+        .is_ok_and(|available_bytes| has_space_for_file(size_bytes, available_bytes));
+    // Before the first batch, a frame would hide an ambiguous tail from the next recovery.
+    let has_written_batch = shared.durable_ticket.load(Ordering::Acquire) > 0;
+    let mut index = shared.index.lock();
+    if has_space && has_written_batch && index.files.contains_key(&sequence) {
+        index.expired_sequence = Some(sequence);
+    }
 }
 
 /// Verifies the retained file after `last_sequence`, cyclically, and returns its sequence.

@@ -226,7 +226,7 @@ impl Wal {
     }
 
     /// Returns the groups that should checkpoint and release up to the given index, because the
-    /// WAL is too large or holds a damaged file. Empty otherwise.
+    /// WAL is too large or holds a damaged or expired file. Empty otherwise.
     pub fn list_groups_to_checkpoint(&self) -> Vec<(GroupId, LogIndex)> {
         self.0.index.lock().list_groups_to_checkpoint(self.0.config.max_retained_bytes)
     }

@@ -27,19 +27,22 @@ struct Harness {
 }
 
 impl Harness {
-    fn open_in(
-        directory: &Path,
-        file_system: Arc<dyn FileSystem>,
-    ) -> Result<(Self, Recovery), WalError> {
-        let config = WalConfig {
+    fn create_config(directory: &Path) -> WalConfig {
+        WalConfig {
             min_file_size_bytes: 32 << 10,
             max_file_size_bytes: 64 << 10,
             overflow_file_size_bytes: 0,
             max_retained_bytes: 256 << 10,
             scrub_interval: Duration::from_secs(1),
             ..WalConfig::new(directory)
-        };
-        Self::open_with_config(config, file_system)
+        }
+    }
+
+    fn open_in(
+        directory: &Path,
+        file_system: Arc<dyn FileSystem>,
+    ) -> Result<(Self, Recovery), WalError> {
+        Self::open_with_config(Self::create_config(directory), file_system)
     }
 
     fn open_with_config(
@@ -319,7 +322,8 @@ fn require_vote_after_entry(size_bytes: usize) -> (MemoryFileSystem, Harness) {
     assert!(!harness.wal.is_out_of_space());
     let entries = vec![create_entry(2, 1, size_bytes)];
     harness.writer.submit(vec![Record::Entries { group: GROUP, entries }]);
-    let vote = harness.writer.submit(vec![Record::HardState { group: GROUP, state: "vote".into() }]);
+    let vote =
+        harness.writer.submit(vec![Record::HardState { group: GROUP, state: "vote".into() }]);
     assert_eq!(harness.advance_time(1).unwrap(), vote, "the vote waits for space");
     (disk, harness)
 }
@@ -585,7 +589,11 @@ fn list_spare_sizes(harness: &Harness) -> Vec<u64> {
 #[test]
 fn replaces_a_spare_that_keeps_retired_frames() {
     for should_restart in [false, true] {
-        let (disk, mut harness) = create_log(40);
+        // Without a scrub no retained file expires.
+        let (disk, scrub_interval) = (MemoryFileSystem::new(), Duration::from_secs(86_400));
+        let config = WalConfig { scrub_interval, ..Harness::create_config(Path::new(DIRECTORY)) };
+        let mut harness = Harness::open_with_config(config, Arc::new(disk.clone())).unwrap().0;
+        assert!(harness.append_entries(1..=40));
         harness.wal.release(GROUP, LogIndex(30));
         harness.advance_time(1).unwrap();
         if should_restart {
@@ -620,7 +628,6 @@ fn keeps_a_spare_that_a_full_disk_cannot_replace() {
 }
 
 #[test]
-#[should_panic(expected = "the current file keeps a released entry")]
 fn an_idle_wal_erases_its_released_entries() {
     let (disk, mut harness) = create_log(1);
     harness.wal.release(GROUP, LogIndex(1));
@@ -629,4 +636,53 @@ fn an_idle_wal_erases_its_released_entries() {
         harness.advance_time(1).unwrap();
     }
     assert!(!has_first_entry(&disk), "the current file keeps a released entry");
+}
+
+/// Known issue: the WAL does not know the audit horizon.
+#[test]
+#[should_panic(expected = "the entry outlives a short horizon")]
+fn a_wal_erases_a_released_entry_within_a_short_horizon() {
+    let (disk, mut harness) = create_log(1);
+    harness.wal.release(GROUP, LogIndex(1));
+    harness.advance_time(600).unwrap();
+    assert!(!has_first_entry(&disk), "the entry outlives a short horizon");
+}
+
+fn advance_hours(harness: &mut Harness, hour_count: u32) {
+    for _ in 0..hour_count {
+        harness.now = harness.now + maintenance::MAX_RETIRED_FRAME_AGE;
+        harness.advance_time(2).unwrap();
+    }
+}
+
+#[test]
+fn an_expired_file_keeps_its_entries_until_their_release_and_the_wal_stays_bounded() {
+    let (disk, mut harness) = create_log(2);
+    harness.writer.submit(vec![Record::HardState { group: GROUP, state: "vote".into() }]);
+    advance_hours(&mut harness, 24);
+    assert_eq!(list_retained_files(&disk).len(), 2);
+    assert_eq!(harness.wal.list_groups_to_checkpoint(), [(GROUP, LogIndex(2))]);
+    assert_eq!(count_recovered_entries(&disk), 2);
+
+    harness.wal.release(GROUP, LogIndex(2));
+    advance_hours(&mut harness, 100);
+    assert!(!has_first_entry(&disk));
+    assert!(disk.get_used_bytes() <= 128 << 10, "used_bytes={}", disk.get_used_bytes());
+
+    // Damage to the last frame does not make recovery look for a replaced file.
+    let current = harness.wal.0.index.lock().files.values().next_back().cloned().unwrap();
+    let frame_offset = current.written_bytes - BLOCK_SIZE_BYTES as u64;
+    let zeros = crate::fs::AlignedBuffer::new_zeroed(BLOCK_SIZE_BYTES);
+    current.file.handle.write_all_at(&zeros, frame_offset).unwrap();
+    assert_eq!(Harness::open(&disk).unwrap().1.groups[&GROUP].hard_state, Some("vote".into()));
+}
+
+#[test]
+fn no_file_expires_on_a_full_disk() {
+    let (disk, mut harness) = create_log(1);
+    harness.wal.release(GROUP, LogIndex(1));
+    let retained_files = list_retained_files(&disk);
+    disk.set_capacity_bytes(Some(disk.get_used_bytes()));
+    advance_hours(&mut harness, 3);
+    assert_eq!(list_retained_files(&disk), retained_files);
 }

@@ -89,7 +89,7 @@ impl WalWriter {
     /// files and makes later damage to its predecessor distinguishable from a torn write.
     fn start_idle_commit(&mut self) {
         let index = self.shared.index.lock();
-        let can_roll = index.is_current_file_damaged() && !index.spares.is_empty();
+        let can_roll = index.is_current_file_obsolete() && !index.spares.is_empty();
         let has_file_work = can_roll || index.can_retire_files();
         drop(index);
         let mut queue = self.shared.queue.lock();
