@@ -26,6 +26,9 @@ covers only the counting, because the simulator has no bandwidth for connections
 simulator's slow paths now keep their connections open and count segments.
 
 **A bug of this fix.** A model's independent test froze the fast source once for 7 s. Every source had then failed, so the transfers stayed on
-one with 1 Mbit/s, where the earlier code had finished in 15 s. Undoing the fix would bring back endless restarts, which need fewer faults. A
-repair must try the other source while the slow transfer continues, and was not built. The expected failure is
-`a_checkpoint_transfer_returns_to_a_fast_source_that_was_frozen`.
+one with 1 Mbit/s, where the earlier code had finished in 15 s. Undoing the fix would bring back endless restarts, which need fewer faults.
+
+Now a second, hedged transfer asks another source while a reply is overdue. It has the fixed deadline and accepts no damaged file, and the
+first transfer to complete cancels the other. Abandoning the slow transfer for a peer that returns was rejected, because peers on a
+congested link come and go. If the node's own link is slow, a hedged transfer takes a share of it for 5 s, at intervals that double, and
+only one runs beside the node's four. The test is `a_checkpoint_transfer_returns_to_a_fast_source_that_was_frozen`.

@@ -15,4 +15,11 @@ round trip, so the usual verdict of slowness follows. During that deposition, pa
 **Cost.** If all links slow down together, leaders can change until the peak has decayed. A lane that has recently received nothing at a
 high rate has no reference, and keeps the slow leader: see the known issues.
 
+**Why passive measurements cannot fix that.** In `a_slow_leader_is_replaced_without_an_earlier_fast_transfer`, each follower has received only small
+frames, and then a large one at 1 MB/s. It observes exactly that on a network whose every link has 1 MB/s, where an election would only repeat
+the entry's transfer, as in [bug-elections-on-slow-links.md](bug-elections-on-slow-links.md). Round trips of small frames do not show a link's
+bandwidth. So any rule on these observations replaces the leader in both cases or in neither. Followers would have to send each other bulk
+probes, which is new traffic just when links are saturated. That rule would also fail `a_large_frame_on_a_slow_link_causes_no_election`, whose
+first case has the same slow paths and fast ones between the followers. Nothing was changed.
+
 **Test.** `a_leader_whose_large_frames_arrive_far_below_the_peak_rate_is_replaced`.

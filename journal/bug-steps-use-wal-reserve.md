@@ -11,7 +11,22 @@ no leader and answered no read until space returned. Release 0.3 does the same.
 
 **Cost.** Processing stops up to two WAL files earlier.
 
-**What remains.** Nodes notice that state within about 0.3 s, and a quiet node's spare files have 1 MiB each. The simulator, whose files are
-smaller than one entry, shows that a burst can still use up the reserve. That needs a part of the WAL that only elections can write, which was not built.
+**A burst still used the reserve.** Nodes noticed that state within about 0.3 s, and a quiet node's spare files have 1 MiB each. The WAL now
+keeps an overflow file of 32 MiB, which it starts only after a write has failed for lack of space. From that write on, the node reports the
+full disk with every batch, until it can create another overflow file. On disk it is an ordinary spare, so the format is unchanged.
 
-**Tests.** `steps_wait_while_the_wal_has_only_its_reserve`, and the expected failure `a_burst_of_steps_leaves_the_reserve_of_a_full_disk_to_elections`.
+It costs 32 MiB on each log node. A node without it processes nothing until 64 MiB are free, also after an upgrade on a full disk.
+
+**What remains.**
+
+- The fix exposed a second cause. A follower that cannot flush stops applying, and refuses entries once twice `max_unapplied_bytes` of committed
+  ones wait: 32 MiB by default, and 8 KiB in some of the simulator's seeds. A new leader then cannot commit its first entry. Accepting
+  every entry until one of the current term commits was rejected without a run: a follower that lags far would fill its memory and its overflow file.
+- Batches become durable in order, so more than 32 MiB in flight still block every vote. A vote could pass them, but the new
+  leader's first entry cannot. A copy-on-write file system can refuse writes to any reserved space.
+
+**Tests.** `steps_wait_while_the_wal_has_only_its_reserve`, `writes_a_frame_that_exceeds_the_spares_of_a_full_disk_to_the_overflow_file` and
+`a_burst_of_steps_within_the_followers_apply_backlog_leaves_space_for_elections`. The expected failures are
+`a_burst_of_steps_leaves_the_reserve_of_a_full_disk_to_elections` and `entries_that_exceed_the_overflow_file_leave_space_for_a_vote`.
+The burst could not pass the scenario's final check of 15 s even without a full disk, because its backlog takes 100 s with segments of
+1 KiB. The scenario now first waits for the backlog, and requires 500 outputs in every 15 s.

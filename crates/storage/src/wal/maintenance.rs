@@ -54,6 +54,11 @@ impl Schedule {
         Self { next_file_number, ..Self::default() }
     }
 
+    fn allocate_file_number(&mut self) -> u64 {
+        self.next_file_number += 1;
+        self.next_file_number - 1
+    }
+
     /// Returns the file that was the current one `MAX_RETIRED_FRAME_AGE` ago, once for each such period.
     fn take_due_expiry(&mut self, index: &Index, now: MonotonicTime) -> Option<u64> {
         // While a group pins an expired file, another expiry would only add a file.
@@ -117,12 +122,25 @@ fn plan_pool_change(
         spare.replace_at.take_if(|replace_at| now >= *replace_at)?;
         Some(PoolChange::Replace { path: spare.path.clone(), size_bytes: spare.size_bytes })
     });
-    let needs_overflow = index.overflow_file.is_none() && config.overflow_file_size_bytes > 0;
-    replacement.or(needs_overflow.then_some(PoolChange::CreateOverflow))
+    replacement.or_else(|| plan_overflow_file(config, index))
+}
+
+fn plan_overflow_file(config: &WalConfig, index: &Index) -> Option<PoolChange> {
+    (index.overflow_file.is_none() && config.overflow_file_size_bytes > 0)
+        .then_some(PoolChange::CreateOverflow)
+}
+
+/// Runs before the first write, so that a node that starts on a full disk reports it at once. Blocks.
+pub(super) fn create_missing_overflow_file(shared: &Shared) -> Result<(), WalError> {
+    let Some(change) = plan_overflow_file(&shared.config, &shared.index.lock()) else {
+        return Ok(());
+    };
+    let file_number = shared.schedule.lock().allocate_file_number();
+    apply_pool_change(shared, change, file_number)
 }
 
 /// A new file leaves at least its own size to other writers.
-pub(super) fn has_space_for_file(size_bytes: u64, available_bytes: u64) -> bool {
+fn has_space_for_file(size_bytes: u64, available_bytes: u64) -> bool {
     2 * size_bytes <= available_bytes
 }
 
@@ -134,8 +152,7 @@ pub(super) fn start_due_jobs(shared: &Arc<Shared>, executor: &dyn Executor, now:
         let change = plan_pool_change(&shared.config, &mut shared.index.lock(), now);
         if let Some(change) = change {
             schedule.is_adjusting_pool = true;
-            schedule.next_file_number += 1;
-            let (shared, file_number) = (shared.clone(), schedule.next_file_number - 1);
+            let (shared, file_number) = (shared.clone(), schedule.allocate_file_number());
             let job = move || {
                 if let Err(error) = apply_pool_change(&shared, change, file_number) {
                     shared.failure.get_or_init(|| error);

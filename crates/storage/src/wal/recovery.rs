@@ -18,7 +18,7 @@ use super::{
     commit::Committer,
     frame::{Frame, Header, decode_frames_after},
     index::{Index, RetainedFile, WalFile},
-    maintenance::{Schedule, create_spare_file, has_space_for_file},
+    maintenance::{Schedule, create_missing_overflow_file, create_spare_file},
 };
 use crate::fs::{AlignedBuffer, BLOCK_SIZE_BYTES, FileSystem, WriteMode};
 
@@ -278,8 +278,6 @@ pub(super) fn recover_wal(
     config.max_file_size_bytes = config.max_file_size_bytes.min(config.max_retained_bytes / 8);
 
     index.select_overflow_file(config.overflow_file_size_bytes);
-    let is_overflow_missing = index.overflow_file.is_none()
-        && !has_space_for_file(config.overflow_file_size_bytes, available_bytes);
 
     let shared = Shared {
         config,
@@ -291,9 +289,10 @@ pub(super) fn recover_wal(
         schedule: Schedule::new(next_file_number).into(),
         durable_ticket: Default::default(),
         needs_spare: Default::default(),
-        is_overflow_missing: is_overflow_missing.into(),
+        is_overflow_missing: Default::default(),
         failure: Default::default(),
     };
+    create_missing_overflow_file(&shared)?;
     Ok((shared, recovery))
 }
 
