@@ -63,7 +63,7 @@ fn a_seed_reproduces_its_run_exactly() {
 #[test]
 fn serves_kafka_clients_under_random_faults_and_reproduces_each_run() {
     let run_seeds = |count| (0..count).map(|seed| run_variant(seed, Variant::Kafka)).collect();
-    let runs: Vec<_> = run_seeds(40);
+    let mut runs: Vec<_> = run_seeds(40);
     for (seed, run) in runs.iter().enumerate() {
         assert_eq!(run.as_ref().err(), None, "seed={seed}");
     }
@@ -76,7 +76,14 @@ fn serves_kafka_clients_under_random_faults_and_reproduces_each_run() {
         "Kafka produce errors InvalidRecord",
         "Kafka produce errors OutOfOrderSequenceNumber",
     ] {
-        assert!(runs.iter().flatten().any(|run| run.counts.contains_key(name)), "name={name}");
+        // Only a few percent of the seeds have an offset out of range, and each commit moves them.
+        while !runs.iter().flatten().any(|run| run.counts.contains_key(name)) {
+            let seed = runs.len() as u64;
+            assert!(seed < 400, "name={name}");
+            let run = run_variant(seed, Variant::Kafka);
+            assert_eq!(run.as_ref().err(), None, "seed={seed}");
+            runs.push(run);
+        }
     }
     assert_eq!(std::thread::spawn(move || run_seeds(8)).join().unwrap(), runs[..8]);
 }
