@@ -29,6 +29,8 @@ pub struct Controller {
     sustained_loads: BTreeMap<GroupId, u64>,
     /// When each log node was last heard, or first missed. Empty unless this node leads.
     last_contacts: BTreeMap<NodeId, MonotonicTime>,
+    /// Since when each log node has reported damage. Empty unless this node leads.
+    damage_times: BTreeMap<NodeId, MonotonicTime>,
     next_planning_at: MonotonicTime,
 }
 
@@ -50,6 +52,7 @@ impl Controller {
         let now = lane.now.monotonic;
         if !is_leading {
             self.last_contacts.clear();
+            self.damage_times.clear();
             self.next_planning_at = now + REPORT_LIFETIME;
         }
         if now < self.next_planning_at {
@@ -58,19 +61,27 @@ impl Controller {
         self.next_planning_at = now + PLANNING_INTERVAL;
         self.reports.retain(|_, (_, at)| now.duration_since(*at) < REPORT_LIFETIME);
         self.last_contacts.retain(|node, _| lane.map.nodes.contains_key(node));
+        self.damage_times.retain(|node, _| {
+            lane.map.nodes.contains_key(node)
+                && peers.get_health(*node).is_none_or(|health| health.has_damage)
+        });
+        let timeout = lane.get_config().dead_node_timeout;
         let conditions = lane.map.list_nodes(Role::Log).map(|(node, info)| {
             let health = peers.get_health(node);
             let last_contact = self.last_contacts.entry(node).or_insert(now);
             if health.is_some() {
                 *last_contact = now;
             }
-            let is_dead = now.duration_since(*last_contact) >= lane.get_config().dead_node_timeout;
+            let is_dead = now.duration_since(*last_contact) >= timeout;
+            let is_damaged = health.is_some_and(|health| health.has_damage)
+                && now.duration_since(*self.damage_times.entry(node).or_insert(now)) >= timeout;
             let condition = match health {
                 _ if is_dead => NodeCondition::Dead,
                 _ if info.is_draining => NodeCondition::Leaving,
                 None => NodeCondition::Impaired,
                 Some(health) if health.is_stopping => NodeCondition::Impaired,
                 Some(health) if health.is_disk_full => NodeCondition::DiskFull,
+                Some(_) if is_damaged => NodeCondition::Damaged,
                 Some(_) => NodeCondition::Healthy,
             };
             (node, condition)

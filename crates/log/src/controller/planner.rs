@@ -32,6 +32,9 @@ pub enum NodeCondition {
     Impaired,
     /// It receives no replicas. While such a node exists, balancing only moves replicas off one.
     DiskFull,
+    /// It has reported damage or a failed disk for `dead_node_timeout`. It keeps the replicas that
+    /// vote, and receives one only for a repair that no healthy node can take.
+    Damaged,
     /// Draining, and not dead.
     Leaving,
     /// Silent for `dead_node_timeout`. It is leaving too.
@@ -58,6 +61,8 @@ struct Group<'a> {
     replicas: &'a [NodeId],
     replica_weight: f64,
     leader_weight: f64,
+    /// The index in `replicas` of a damaged node that has no vote yet.
+    damaged_target_index: Option<usize>,
     /// The voters differ from the placement.
     is_moving: bool,
 }
@@ -80,7 +85,12 @@ pub fn plan_placement(observation: &Observation<'_>) -> Option<(GroupId, GroupPl
     let can_balance = is_stable && moving_count < MAX_BALANCING_MOVES;
     let can_move_leaders =
         is_stable && moving_count == 0 && !observation.has_condition(NodeCondition::DiskFull);
-    let (group, replicas) = (planner.plan_repair(moving_count))
+    // A move to a damaged node may never end, so it must not delay the other repairs.
+    let stalled_count =
+        planner.groups.iter().filter(|group| group.damaged_target_index.is_some()).count();
+    let (group, replicas) = (planner.plan_redirection())
+        .or_else(|| planner.plan_repair(moving_count - stalled_count, NodeCondition::Healthy))
+        .or_else(|| planner.plan_repair(moving_count, NodeCondition::Damaged))
         .or_else(|| can_balance.then(|| planner.plan_replica_move())?)
         .or_else(|| can_move_leaders.then(|| planner.plan_leader_move())?)?;
     Some((group, GroupPlacement { replicas }))
@@ -105,7 +115,12 @@ impl<'a> Planner<'a> {
             let matches_placement = replicas.len() == report.voters.len()
                 && replicas.iter().all(|node| report.voters.contains(node));
             let sustained_load = sustained_loads.get(id).copied().unwrap_or(0);
+            let is_damaged_target = |node| {
+                conditions.get(node) == Some(&NodeCondition::Damaged)
+                    && !report.voters.contains(node)
+            };
             Some(Group {
+                damaged_target_index: replicas.iter().position(is_damaged_target),
                 id: *id,
                 replicas,
                 replica_weight: compute_weight(sustained_load, total_sustained_load),
@@ -169,13 +184,30 @@ impl<'a> Planner<'a> {
         (self.is_leaving(node), self.count_zone_peers(replicas, node, excluded), is_unhealthy, load)
     }
 
-    /// Returns the best node to add to `replicas`, in place of `replaced` if that is given.
-    fn select_target(&self, replicas: &[NodeId], replaced: Option<NodeId>) -> Option<NodeId> {
-        let candidates = self.healthy_nodes.iter().copied().filter(|node| !replicas.contains(node));
+    /// Returns the best node in `condition` to add to `replicas`, in place of `replaced` if that is given.
+    fn select_target(
+        &self,
+        replicas: &[NodeId],
+        replaced: Option<NodeId>,
+        condition: NodeCondition,
+    ) -> Option<NodeId> {
+        let candidates = (self.observation.conditions.iter())
+            .filter(|(node, other)| **other == condition && !replicas.contains(node))
+            .map(|(node, _)| *node);
         candidates.min_by_key(|node| self.rank_node(replicas, *node, replaced.unwrap_or(*node)))
     }
 
-    fn plan_repair(&self, moving_count: usize) -> Option<Move> {
+    /// Gives a move to a damaged node a healthy target instead.
+    fn plan_redirection(&self) -> Option<Move> {
+        self.groups.iter().find_map(|group| {
+            let (index, mut replicas) = (group.damaged_target_index?, group.replicas.to_vec());
+            replicas[index] =
+                self.select_target(&replicas, Some(replicas[index]), NodeCondition::Healthy)?;
+            Some((group.id, replicas))
+        })
+    }
+
+    fn plan_repair(&self, moving_count: usize, target_condition: NodeCondition) -> Option<Move> {
         let replica_count = usize::from(self.observation.map.replica_count).max(1);
         let repair_group = |group: &Group<'_>| {
             let mut replicas = group.replicas.to_vec();
@@ -193,14 +225,17 @@ impl<'a> Planner<'a> {
                     let worst = *replicas.iter().max_by_key(rank)?;
                     replicas.retain(|node| *node != worst);
                 }
-            } else if let Some(target) =
-                self.select_target(&replicas, leaving.map(|index| replicas[index]))
-            {
+            } else if let Some(target) = self.select_target(
+                &replicas,
+                leaving.map(|index| replicas[index]),
+                target_condition,
+            ) {
                 match leaving {
                     Some(index) => replicas[index] = target,
                     None => {
                         while replicas.len() < replica_count
-                            && let Some(target) = self.select_target(&replicas, None)
+                            && let Some(target) =
+                                self.select_target(&replicas, None, target_condition)
                         {
                             replicas.push(target);
                         }
@@ -242,7 +277,8 @@ impl<'a> Planner<'a> {
                 if has_full_disk && condition != Some(&NodeCondition::DiskFull) {
                     return None;
                 }
-                let target = self.select_target(group.replicas, Some(source))?;
+                let target =
+                    self.select_target(group.replicas, Some(source), NodeCondition::Healthy)?;
                 let count_peers = |node| self.count_zone_peers(group.replicas, node, source);
                 let gain = match count_peers(target).cmp(&count_peers(source)) {
                     std::cmp::Ordering::Less => f64::MAX,

@@ -127,6 +127,7 @@ impl Lane {
     }
 
     fn refresh_node_state(&mut self, network: &mut dyn Network) {
+        let has_failed_data_disk = self.has_failed_data_disk();
         let lane = &mut self.state;
         if let Some(map) = lane.info.node.get_map_after(lane.info.map.version) {
             lane.sessions.publish_map(network, &map);
@@ -137,7 +138,8 @@ impl Lane {
             }
         }
         let health = NodeHealth {
-            has_damage: self.replicas.values_mut().any(Replica::has_impaired_store),
+            has_damage: self.replicas.values_mut().any(Replica::has_impaired_store)
+                || has_failed_data_disk,
             wall_time: lane.info.now.wall,
             map_version: lane.info.map.version,
             write_latency: lane.writes.get_latency(lane.info.now.monotonic),

@@ -16,6 +16,8 @@ use super::{Lane, hosting::is_initial_group, pending_job::PendingJob};
 use crate::{lane_io::LaneInfo, node::NodeError};
 
 const DISK_CHECK_TICKS: u64 = 4;
+/// The data disk counts as failed once a cluster map has waited this long while none was stored.
+const MAP_TIMEOUT_TICKS: u64 = 5 * TICKS_PER_SECOND;
 /// A node that awaits its cluster then exits, and repeats its restore at its next start.
 const JOIN_TIMEOUT_TICKS: u64 = 60 * TICKS_PER_SECOND;
 /// The controller's requests use a connection that does not exist, so responses are discarded. It
@@ -27,6 +29,7 @@ pub struct NodeTasks {
     /// Returns the version of the map that it stored, if any.
     job: Option<PendingJob<Result<Option<u64>, NodeError>>>,
     stored_map_version: u64,
+    map_wait_ticks: u64,
     has_removed_marker: bool,
     archive_probe: tailfold_backup::ArchiveProbe,
 }
@@ -39,6 +42,12 @@ fn has_left_initial_groups(lane: &LaneInfo) -> bool {
 }
 
 impl Lane {
+    /// Returns whether the data disk has space but stores no cluster map. Each change of a placement
+    /// thus tests the disk, also on a node without replicas. Only the metadata lane returns `true`.
+    pub(super) fn has_failed_data_disk(&self) -> bool {
+        self.tasks.map_wait_ticks >= MAP_TIMEOUT_TICKS && !self.state.info.node.is_disk_full()
+    }
+
     pub(super) fn tick_node_tasks(&mut self, network: &mut dyn Network) -> Result<(), NodeError> {
         self.maintain_data_directory()?;
         self.probe_archive();
@@ -134,7 +143,8 @@ impl Lane {
         let (tasks, lane) = (&mut self.tasks, &self.state);
         match PendingJob::take_finished(&mut tasks.job) {
             Some(Ok(version)) => {
-                tasks.stored_map_version = version.unwrap_or(tasks.stored_map_version)
+                tasks.stored_map_version = version.unwrap_or(tasks.stored_map_version);
+                tasks.map_wait_ticks = 0;
             }
             Some(Err(error @ NodeError::SyncFailed { .. })) => return Err(error),
             Some(Err(error)) => tracing::debug!(%error, "cannot maintain the data directory"),
@@ -148,6 +158,10 @@ impl Lane {
             return Err(NodeError::MissingSource);
         }
         let map = Some(lane.info.map.clone()).filter(|map| map.version != tasks.stored_map_version);
+        tasks.map_wait_ticks += u64::from(map.is_some());
+        if tasks.map_wait_ticks == MAP_TIMEOUT_TICKS {
+            tracing::error!("cannot store the cluster map; check the data directory's disk");
+        }
         let is_due = self.tick_count.is_multiple_of(DISK_CHECK_TICKS)
             || lane.info.has_unstored_application();
         if tasks.job.is_some() || !is_due {

@@ -73,3 +73,29 @@ fn an_application_that_no_node_can_store_causes_no_election() {
         simulation.require_convergence()
     });
 }
+
+#[test]
+fn a_drain_moves_no_replica_to_a_spare_whose_data_disk_has_failed() {
+    for spare_index in 0..2 {
+        run_scenario(5, 3, |simulation, _| {
+            let nodes = simulation.fetch_status(simulation.get_leader())?.unwrap().voters;
+            let mut spares = simulation.list_log_nodes();
+            spares.retain(|node| !nodes.contains(node));
+            let failed = spares[spare_index];
+            fail_cluster_map(simulation, failed);
+            // An idle node notices the failure at the next change of the map.
+            simulation.deploy_transfers_as("new")?;
+            simulation
+                .run_for(simulation.world.config.replication.dead_node_timeout + 10 * SECOND)?;
+            simulation.apply_change(Change::SetDraining { node: nodes[2], is_draining: true })?;
+            simulation.run_for(10 * SECOND)?;
+            let voters = simulation.fetch_status(simulation.get_leader())?.unwrap().voters;
+            assert!(
+                !voters.contains(&failed) && !voters.contains(&nodes[2]),
+                "{failed}: {voters:?}"
+            );
+            simulation.world.get_host(failed).disk.resume();
+            simulation.require_convergence()
+        });
+    }
+}

@@ -161,6 +161,32 @@ fn replaces_a_dead_node_but_not_a_silent_one() {
 }
 
 #[test]
+fn redirects_the_moves_to_a_damaged_node_and_leaves_it_its_votes() {
+    let mut cluster = Cluster::new(6);
+    let initial_count = cluster.count_replicas(3);
+    cluster.set_condition(0, NodeCondition::Dead);
+    cluster.start_moves();
+    assert!(cluster.count_replicas(3) > initial_count);
+    cluster.set_condition(3, NodeCondition::Damaged);
+    cluster.start_moves();
+    assert_eq!(cluster.count_replicas(3), initial_count);
+    cluster.plan_until_stable();
+    assert_eq!(cluster.count_replicas(0), 0);
+    assert!((1..=initial_count).contains(&cluster.count_replicas(3)));
+}
+
+#[test]
+fn repairs_on_a_damaged_node_only_without_a_healthy_spare() {
+    let mut cluster = Cluster::new(3);
+    cluster.add_node(3);
+    cluster.set_condition(3, NodeCondition::Damaged);
+    assert_eq!(cluster.start_moves(), 0);
+    cluster.set_condition(0, NodeCondition::Dead);
+    cluster.plan_until_stable();
+    assert_eq!([0, 3].map(|index| cluster.count_replicas(index)), [0, 24]);
+}
+
+#[test]
 fn moves_only_leaders_from_a_leaving_node_without_a_spare() {
     let mut cluster = Cluster::new(3);
     cluster.set_condition(0, NodeCondition::Leaving);

@@ -1,0 +1,23 @@
+# The controller moved replicas onto a node whose data disk had failed
+
+**Found by** a model's independent test of disk faults, with five log nodes that have `wal_dir`.
+
+**Symptom.** One node's data disk returned errors or hung while its WAL worked. Another node was then drained or died. A shard was placed on the failed
+node for good: `drain` never returned, or the shard stayed at two live voters beside a healthy spare. `status` showed the node as up.
+
+**Cause.** The controller took every node that answers and has space for healthy, and redirected a move only from a leaving node.
+
+**Fix.** Each change of a placement makes every log node write the cluster map to its data disk. A node that has stored no pending map for 5 s sets
+`has_damage`, which the protocol already has. After `dead_node_timeout` of that, the controller redirects the moves to it, and selects it only for a repair
+that no healthy node can take, because the flag also covers one damaged file. Such moves do not count against the limit of the other repairs.
+
+The failure of the replica's creation was rejected as the signal: it ends with the redirection, so the balancer would select the node again, and the
+controller hears only the metadata lane.
+
+**Cost.** A move to a disk that has just failed waits for 5 s and `dead_node_timeout`. A slow data disk can redirect a copy that would have finished.
+
+**What remains.** `status` does not report the disk, because `LaneStatus` has no field for it; that was not tried. The node logs the error. A disk that stores the map but
+no replica is not detected, and the voters on a failed disk stay there until an operator drains or stops the node.
+
+**Tests.** `a_drain_moves_no_replica_to_a_spare_whose_data_disk_has_failed`, `redirects_the_moves_to_a_damaged_node_and_leaves_it_its_votes` and
+`repairs_on_a_damaged_node_only_without_a_healthy_spare`. The expected failure is `wrong-status-omits-failed-data-disk`.
