@@ -1,11 +1,12 @@
 //! The options that `init` and `dev` share for a new cluster.
 
-use std::time::Duration;
+use std::{fmt::Display, time::Duration};
 
-use anyhow::ensure;
+use anyhow::{bail, ensure};
 use tailfold_cluster::ClusterSettings;
 use tailfold_protocol::{
-    archive::ArchiveConfig,
+    archive::{ArchiveConfig, DEFAULT_ARCHIVE_AFTER, DEFAULT_RESTORE_WINDOW},
+    cluster::ClusterMap,
     text::{format_duration, parse_duration},
 };
 
@@ -20,9 +21,9 @@ pub struct SettingsArguments {
     /// Raft groups that divide the workloads; cannot be changed later [default: 24]
     #[arg(long, value_name = "N")]
     shards: Option<u32>,
-    /// Event-loop threads for shards on each log node; cannot be changed later
-    #[arg(long, value_name = "N", default_value_t = ClusterSettings::default().lane_count)]
-    lanes: u16,
+    /// Event-loop threads for shards on each log node; cannot be changed later [default: 6]
+    #[arg(long, value_name = "N")]
+    lanes: Option<u16>,
     /// Replicas of each shard: 1, 3 or 5 [default: 5 with five or more log nodes, otherwise 3]
     #[arg(long, value_name = "N")]
     replicas: Option<u8>,
@@ -64,7 +65,6 @@ impl SettingsArguments {
             restore_window_seconds: self.restore_window.map(|window| window.as_secs()),
         };
         let mut settings = ClusterSettings {
-            lane_count: self.lanes,
             replica_count: self.replicas.unwrap_or(if log_node_count >= 5 { 5 } else { 3 }),
             restore: self.restore.prepare_restore(&archive)?,
             skips_restore_pause: self.restore.resume,
@@ -90,10 +90,65 @@ impl SettingsArguments {
                 );
             }
         }
+        settings.lane_count = self.lanes.unwrap_or(settings.lane_count);
         settings.shard_count = self.shards.unwrap_or(settings.shard_count);
         if let Some(audit_horizon) = self.audit_horizon {
             settings.retention.audit_horizon = audit_horizon;
         }
         Ok(settings)
     }
+
+    /// Fails if an option was passed whose value differs from `map` or `archive` of a reopened cluster.
+    pub fn check_existing_cluster(
+        &self,
+        map: &ClusterMap,
+        archive: Option<&ArchiveConfig>,
+    ) -> anyhow::Result<()> {
+        check_option("--shards", self.shards, Some(map.shards.len() as u32))?;
+        check_option("--lanes", self.lanes, Some(map.lane_count))?;
+        check_option("--replicas", self.replicas, Some(map.replica_count))?;
+        // Without it, the other options describe the source of a restore.
+        let Some(url) = &self.archive_url else { return Ok(()) };
+        let stored_url = archive.map(|archive| archive.url.trim_end_matches('/'));
+        check_option("--archive-url", Some(url.trim_end_matches('/')), stored_url)?;
+        let archive = archive.expect("its URL is equal");
+        for (name, passed, stored) in [
+            ("--archive-endpoint", &self.archive_endpoint, &archive.endpoint),
+            ("--archive-region", &self.archive_region, &archive.region),
+            ("--archive-kms-key-id", &self.archive_kms_key_id, &archive.kms_key_id),
+        ] {
+            check_option(name, passed.as_ref(), stored.as_ref())?;
+        }
+        let instance_role = self.archive_instance_role.then_some(true);
+        check_option("--archive-instance-role", instance_role, Some(archive.instance_role))?;
+        let format_seconds = |seconds| format_duration(Duration::from_secs(seconds));
+        for (name, passed, stored, default) in [
+            ("--archive-after", self.archive_after, archive.after_seconds, DEFAULT_ARCHIVE_AFTER),
+            (
+                "--restore-window",
+                self.restore_window,
+                archive.restore_window_seconds,
+                DEFAULT_RESTORE_WINDOW,
+            ),
+        ] {
+            let passed = passed.map(|duration| format_seconds(duration.as_secs()));
+            check_option(name, passed, Some(format_seconds(stored.unwrap_or(default.as_secs()))))?;
+        }
+        Ok(())
+    }
+}
+
+fn check_option<T: Display + PartialEq>(
+    name: &str,
+    passed: Option<T>,
+    stored: Option<T>,
+) -> anyhow::Result<()> {
+    let Some(passed) = passed.filter(|passed| Some(passed) != stored.as_ref()) else {
+        return Ok(());
+    };
+    bail!(
+        "{name} is {passed}, but the cluster in --data-dir has {}; the option applies only to a new \
+         cluster, so omit it or use a new directory",
+        stored.map_or("none".into(), |stored| stored.to_string())
+    )
 }

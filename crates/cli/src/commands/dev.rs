@@ -118,15 +118,19 @@ fn start_cluster(cluster: &mut LocalCluster, arguments: &Arguments) -> anyhow::R
         nodes.into_iter().take(count).try_for_each(|node| cluster.start_node(node, &[]))?;
     }
     cluster.wait_until_serving()?;
+    // The map on the disk can be outdated.
+    let client = Client::start(cluster.get_client_config())?;
+    let map = block_on(client.fetch_cluster_map())?;
+    let log_config = cluster.get_config(cluster.list_nodes(Role::Log)[0])?;
+    arguments.settings.check_existing_cluster(&map, log_config.archive.as_ref())?;
     if !missing_roles.is_empty() {
         missing_roles.into_iter().try_for_each(|role| cluster.add_node(role).map(drop))?;
         cluster.wait_until_serving()?;
     }
-    arguments.settings.audit_horizon.map_or(Ok(()), |horizon| set_audit_horizon(cluster, horizon))
+    arguments.settings.audit_horizon.map_or(Ok(()), |horizon| set_audit_horizon(&client, horizon))
 }
 
-fn set_audit_horizon(cluster: &LocalCluster, audit_horizon: Duration) -> anyhow::Result<()> {
-    let client = Client::start(cluster.get_client_config())?;
+fn set_audit_horizon(client: &Client, audit_horizon: Duration) -> anyhow::Result<()> {
     let current = block_on(client.fetch_cluster_map())?.retention;
     if current.audit_horizon != audit_horizon {
         let retention = Retention { audit_horizon, ..current };
