@@ -223,7 +223,12 @@ impl StoredFile {
 
     /// Marks the file for repair and returns the error that describes the damage.
     pub fn report_damage(&self, reason: impl ToString) -> StorageError {
-        let error = StorageError::new_corrupt(&self.get_path(), reason);
+        let reason = reason.to_string();
+        // A remote file does not exist at its path.
+        let object = self.get_remote_name().filter(|name| !reason.contains(name));
+        let path =
+            object.map_or(self.get_path(), |name| format!("the backup's object {name}").into());
+        let error = StorageError::new_corrupt(&path, reason);
         if self.select_damage().set(error.to_string()).is_ok() {
             tracing::error!(%error, "detected a damaged file");
             metrics::counter!("tailfold_corrupt_files_total").increment(1);
