@@ -14,7 +14,9 @@ With only these checks, one run still added a batch to the earlier backup. A sha
 
 **Cost.** A few reads of 256 bytes for each job, and none in a bucket. After damage to the latest batch, the jobs report an error until the next one.
 
-**What remains.** A check and a write are two operations on a path, so a mount during a deletion or an upload can still change the earlier backup. Closing that needs
-the [id of the history](bug-second-history-replaces-backup.md) in every object's name, or writes relative to an open directory. Neither was built.
+**A mount between a check and a write** could still change the earlier backup. Each job therefore records the device and the inode of the archive's root before its
+checks. A write compares them after it has created its staging file, whose rename fails on a later volume. A deletion compares them after it has opened the object's
+directory, and deletes relative to that. A new run has no predecessor to compare, so its first batch checks the history of the chain's end. This costs one `stat` for
+each job and each change. The [id of the history](bug-second-history-replaces-backup.md) in every object's name would have needed a new layout.
 
-**Tests.** `a_leader_leaves_the_index_of_another_history_in_its_directory_unchanged` and `only_a_batch_that_follows_an_earlier_history_is_misplaced`.
+**Tests.** `a_job_changes_no_volume_that_is_mounted_after_its_start`, which exchanges directories in place of a mount, `a_leader_leaves_the_index_of_another_history_in_its_directory_unchanged` and `only_a_batch_that_follows_an_earlier_history_is_misplaced`.

@@ -70,6 +70,9 @@ pub(crate) struct BatchHeader {
     /// A time that the backups of all groups had reached before this upload.
     #[serde(default, with = "tailfold_protocol::version::since_v4")]
     pub common_end: Option<Timestamp>,
+    /// Whether another group's time was over `MAX_AWAITED_TIME_LEAD` ahead of this group and its clocks.
+    #[serde(default, with = "tailfold_protocol::version::since_v4")]
+    pub precedes_future_group: bool,
 }
 
 impl BatchHeader {
@@ -100,6 +103,7 @@ impl BatchHeader {
             override_count,
             history_ids: previous.and_then(|batch| batch.history_ids),
             common_end: None,
+            precedes_future_group: false,
         };
         if let Some(checkpoint) = header.get_base_checkpoint() {
             let was_restorable =

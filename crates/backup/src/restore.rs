@@ -2,7 +2,10 @@
 
 use std::path::Path;
 
-use tailfold_protocol::{GroupId, LogIndex, Timestamp, backup::Period};
+use tailfold_protocol::{
+    GroupId, LogIndex, Timestamp,
+    backup::{MAX_AWAITED_TIME_LEAD, Period},
+};
 use tailfold_storage::{Archive, Checkpoint, GroupStore, Storage, StorageError, WorkloadVisitor};
 
 use crate::{
@@ -52,6 +55,13 @@ pub enum RestoreError {
         "{cause}; a restore to {time} needs it, so put it back or try --restore-time {earlier_time}"
     )]
     Damaged { time: Timestamp, earlier_time: Timestamp, cause: StorageError },
+    #[error(
+        "wrong clocks had set the time of {} to {future_time}, ahead of other groups; a restore \
+         reaches {time} and omits every input with a later timestamp, even one that was acknowledged \
+         long before the backup ended; pass --restore-time {time} to accept that, and resend those inputs",
+        group.describe_group()
+    )]
+    FutureGroup { group: GroupId, future_time: Timestamp, time: Timestamp },
 }
 
 /// A time that the backups of all groups cover.
@@ -238,8 +248,9 @@ impl RestorePlan {
         if coverages.iter().any(|coverage| Some(coverage.period.end) < common_end) {
             coverages = Coverage::read_all_coverages(archive, shard_count)?;
         }
-        let times = coverages.iter().map(|coverage| coverage.last.time);
-        let source_time = times.max().expect("there is a metadata group");
+        let latest = coverages.iter().max_by_key(|coverage| coverage.last.time);
+        let latest = latest.expect("there is a metadata group");
+        let source_time = latest.last.time;
         let requested = requested_time.unwrap_or(source_time);
         let Some(restores) = find_common_restores(&coverages, requested)? else {
             return Err(match list_common_periods(&coverages)?.first() {
@@ -261,6 +272,15 @@ impl RestorePlan {
         {
             let cause = chain.describe_lost_batch(last.number + 1);
             return Err(RestoreError::Damaged { time: source_time, earlier_time: time, cause });
+        }
+        // A group that has only stopped uploading is behind the latest one too.
+        let precedes_future_group = |Coverage { last, .. }: &Coverage<'_>| {
+            last.precedes_future_group
+                && source_time.duration_since(last.time) > MAX_AWAITED_TIME_LEAD
+        };
+        if requested_time.is_none() && coverages.iter().any(precedes_future_group) {
+            let group = latest.chain.group;
+            return Err(RestoreError::FutureGroup { group, future_time: source_time, time });
         }
         let needs_ancestors =
             map_in_parallel(archive, PLANNING_THREAD_COUNT, &restores, |restore| {
@@ -464,6 +484,48 @@ mod tests {
         let error = plan_restore(None).unwrap_err().to_string();
         assert!(error.contains(&shard.get_batch_name(2)), "{error}");
         assert_eq!(plan_restore(Some(Timestamp(20))).unwrap(), Timestamp(20));
+    }
+
+    /// Returns a backup whose metadata group ends at 10, and whose shard ends an hour later.
+    fn create_uneven_backup(precedes_future_group: bool) -> MemoryArchive {
+        let archive = MemoryArchive::default();
+        for (group, time) in [(GroupId::METADATA, Timestamp(10)), (GroupId(0), FUTURE_TIME)] {
+            let chain = Chain { archive: &archive, group };
+            let checkpoint = crate::object::encode_frame(&StoredCheckpoint::default());
+            chain.archive.insert_object(&chain.get_checkpoint_name(0), checkpoint).unwrap();
+            let header = BatchHeader {
+                time,
+                checkpoint: Some(CheckpointRef { number: 0, time: Timestamp(5), first_batch: 0 }),
+                restorable_period: Some(Period { start: Timestamp(5), end: time }),
+                precedes_future_group: precedes_future_group && time < FUTURE_TIME,
+                ..BatchHeader::default()
+            };
+            let object = encode_batch(&header, &[]);
+            chain.archive.insert_object(&chain.get_batch_name(0), object).unwrap();
+        }
+        archive
+    }
+
+    const FUTURE_TIME: Timestamp = Timestamp(3_600_000_000);
+
+    #[test]
+    fn only_an_explicit_time_omits_the_inputs_of_a_future_shard() {
+        let plan_restore = |precedes_future_group, time| {
+            let archive = create_uneven_backup(precedes_future_group);
+            RestorePlan::plan_restore(&archive, 1, time).map(|plan| plan.time)
+        };
+        let error = plan_restore(true, None).unwrap_err().to_string();
+        assert!(error.contains(&format!("--restore-time {}", Timestamp(10))), "{error}");
+        assert_eq!(plan_restore(true, Some(Timestamp(10))).unwrap(), Timestamp(10));
+        assert_eq!(plan_restore(false, None).unwrap(), Timestamp(10));
+    }
+
+    #[test]
+    #[should_panic(expected = "the restore omits the inputs of the future shard")]
+    fn a_restore_keeps_the_inputs_of_a_future_shard() {
+        let plan = RestorePlan::plan_restore(&create_uneven_backup(true), 1, Some(FUTURE_TIME));
+        let is_omitted = matches!(plan, Err(RestoreError::NotCovered { .. }));
+        assert!(!is_omitted, "the restore omits the inputs of the future shard");
     }
 
     #[test]

@@ -10,7 +10,10 @@ use std::{
 
 use tailfold_protocol::{
     GroupId, LogIndex, MonotonicTime, Now, Term, Timestamp,
-    backup::{BackupRequest, BackupStatus, DamagedObject, Period, REPLACED_HISTORY_ERROR},
+    backup::{
+        BackupRequest, BackupStatus, DamagedObject, MAX_AWAITED_TIME_LEAD, Period,
+        REPLACED_HISTORY_ERROR,
+    },
     history::HistoryOrigin,
     memory::MemoryCharge,
     version::FormatVersion,
@@ -458,6 +461,8 @@ impl Uploader {
             let first_id = header.history_ids.map(|[first_id, _]| first_id);
             header.history_ids = start.id.map(|id| [first_id.unwrap_or(id), id]);
             header.common_end = node.lock_state().common_period.get_end();
+            let lag = tick.cluster_time.duration_since(latest.time.max(tick.clock_time));
+            header.precedes_future_group = lag > MAX_AWAITED_TIME_LEAD;
         }
         self.maintenance.record_entries(entries.iter().map(StampedEntry::get_size_bytes).sum());
         // Otherwise the node's probe suffices.
@@ -486,6 +491,10 @@ impl Uploader {
                     .map(|stored| stored.is_some_and(|stored| stored != batch)),
                 None => Ok(false),
             };
+            // No predecessor identifies the volume of a new run.
+            if storage.has_mounted_archive() && !continues_run {
+                chain.find_end_from(0, start)?;
+            }
             if (storage.has_mounted_archive() && !has_previous()?)
                 || is_replaced()?
                 || !chain.archive.insert_object(&chain.get_batch_name(number), object)?
@@ -531,7 +540,8 @@ fn read_end(
         }
         _ => true,
     };
-    let is_restored = context.get_storage().get_sources().is_some();
-    let inherited_bytes = if is_restored { chain.measure_inherited_bytes(end)? } else { None };
+    // A restore increases `override_count`, which also shows on a node without `[restore]`.
+    let may_inherit = context.get_storage().get_sources().is_some() || start.override_count > 0;
+    let inherited_bytes = if may_inherit { chain.measure_inherited_bytes(end)? } else { None };
     Ok(JobOutput { end, inherited_bytes, has_lost_objects })
 }

@@ -10,7 +10,7 @@ use futures_util::future::try_join_all;
 use tailfold_protocol::{
     Error, GroupId, NodeId, Timestamp,
     archive::ArchiveConfig,
-    backup::{BackupRequest, BackupStatus, Period, Verification},
+    backup::{BackupRequest, BackupStatus, MAX_AWAITED_TIME_LEAD, Period, Verification},
     message::{Request, Response},
     version::FormatVersion,
 };
@@ -18,8 +18,6 @@ use tailfold_protocol::{
 use crate::{Client, core::Recipient};
 
 const POLL_INTERVAL: Duration = Duration::from_millis(50);
-/// No caller waits for a group's clocks to reach a time that is further ahead of them.
-const MAX_AWAITED_TIME_LEAD: Duration = Duration::from_mins(1);
 
 /// The backups of all groups.
 #[derive(Clone, Debug)]

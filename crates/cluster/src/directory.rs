@@ -3,6 +3,7 @@
 //! ```text
 //! authority.json    the private keys that sign certificates; no node needs it
 //! change.lock       held by the command that creates the cluster or adds a node
+//! restore.json      in a restored cluster, the table `[restore]` for the log nodes that are added
 //! nodes/NODE_ID/    everything that one node needs, to be copied to its machine
 //! nodes/client-0/   the administrator's certificate and token
 //! ```
@@ -37,6 +38,7 @@ use crate::{
 };
 
 const LOCK_FILE: &str = "change.lock";
+const RESTORE_FILE: &str = "restore.json";
 const NODES_DIRECTORY: &str = "nodes";
 /// Becomes `NODES_DIRECTORY` when it is complete.
 const PARTIAL_DIRECTORY: &str = "nodes.partial";
@@ -150,7 +152,8 @@ impl ClusterDirectory {
         let path = std::path::absolute(path).map_err(map_file_error("create", path))?;
         let partial = path.join(PARTIAL_DIRECTORY);
         if partial.exists() {
-            // The interrupted creation may not have written this file.
+            // The interrupted creation may not have written these files.
+            let _ = fs::remove_file(path.join(RESTORE_FILE));
             let _ = fs::remove_file(path.join(AUTHORITY_FILE));
             fs::remove_dir_all(&partial).map_err(map_file_error("remove", &partial))?;
         }
@@ -161,6 +164,9 @@ impl ClusterDirectory {
 
         let mut map_files = MapFiles::new(&map);
         let restore = settings.restore.as_ref().map(|restore| restore.config.clone());
+        if let Some(restore) = &restore {
+            files::write_json(&directory.path.join(RESTORE_FILE), restore)?;
+        }
         let stores = ObjectStores { archive: settings.archive.clone(), restore };
         for spec in nodes.iter().chain([&NodeSpec::new_client(ADMIN_CLIENT)]) {
             let config = directory.write_node(&partial, spec, &stores, &mut map_files)?;
@@ -221,12 +227,15 @@ impl ClusterDirectory {
             let NodeConfig { archive, restore, .. } = self.load_node(node).ok()?;
             (archive.is_some() || restore.is_some()).then_some(ObjectStores { archive, restore })
         });
-        self.write_node(
-            &self.path.join(NODES_DIRECTORY),
-            spec,
-            &stores.unwrap_or_default(),
-            &mut MapFiles::new(map),
-        )
+        let restore_path = self.path.join(RESTORE_FILE);
+        let stores = match stores {
+            // The directories of the log nodes have been moved to their machines.
+            None if restore_path.exists() => {
+                ObjectStores { archive: None, restore: Some(files::read_json(&restore_path)?) }
+            }
+            stores => stores.unwrap_or_default(),
+        };
+        self.write_node(&self.path.join(NODES_DIRECTORY), spec, &stores, &mut MapFiles::new(map))
     }
 
     fn write_node(

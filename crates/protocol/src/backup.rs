@@ -6,6 +6,9 @@ use serde::{Deserialize, Serialize};
 
 use crate::{NodeId, Timestamp, archive::ArchiveConfig};
 
+/// No caller waits for a group's clocks to reach a time that is further ahead of them.
+pub const MAX_AWAITED_TIME_LEAD: Duration = Duration::from_mins(1);
+
 /// The backup from which a cluster was created: the table `[restore]` of its log nodes.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]

@@ -248,7 +248,11 @@ impl Maintenance {
             }
             Task::DeleteObjects => index.has_expired_objects(),
             Task::CopyObjects => report.inherited_bytes > Some(0),
-            Task::Verify | Task::Scrub if is_restored && report.inherited_bytes != Some(0) => false,
+            Task::Verify | Task::Scrub
+                if report.inherited_bytes.map_or(is_restored, |size_bytes| size_bytes > 0) =>
+            {
+                false
+            }
             Task::Verify => {
                 self.verification_time > verified_time
                     && self.verification_time <= batch.restorable_period.map(|period| period.end)

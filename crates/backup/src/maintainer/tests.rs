@@ -14,7 +14,8 @@ use crate::{
     NodeBackup,
     batch::encode_batch,
     chain::{Chain, HistoryStart, Index},
-    object::ObjectRequests,
+    checkpoint::{FileObject, StoredCheckpoint},
+    object::{ObjectRequests, encode_frame},
 };
 
 struct MemoryOpener(Arc<MemoryArchive>);
@@ -173,6 +174,58 @@ fn a_leader_leaves_the_index_of_another_history_in_its_directory_unchanged() {
         update_index();
         assert_eq!(chain.read_index().unwrap(), Some(expected));
     }
+}
+
+#[test]
+fn a_job_changes_no_volume_that_is_mounted_after_its_start() {
+    let directory = tempfile::tempdir().unwrap();
+    let [root, volume, hidden] =
+        ["root", "volume", "hidden"].map(|name| directory.path().join(name));
+    let open_archive = |path: &std::path::Path| {
+        std::fs::create_dir(path).unwrap();
+        let config =
+            ArchiveConfig { url: format!("file://{}", path.display()), ..Default::default() };
+        let archive = tailfold_storage::ObjectStores.open_archive(&config, "cluster").unwrap();
+        archive.create_object("backup/old", "old".into()).map(|()| archive).unwrap()
+    };
+    let [archive, _] = [&root, &volume].map(|path| open_archive(path));
+    let storage = Storage::new(StoreConfig::default(), Arc::new(MemoryFileSystem::new()))
+        .with_archive(archive.clone());
+    let Leader { store, executor, .. } = Leader::start_with(&storage);
+    let receiver = JobContext::spawn_job(&store, move |context| {
+        let archive = context.get_chain().archive;
+        archive.delete_object("backup/old").unwrap();
+        std::fs::rename(&root, hidden).and_then(|()| std::fs::rename(volume, &root)).unwrap();
+        [
+            archive.put_object("backup/old", &mut [Ok("new".into())].into_iter()),
+            archive.update_object("backup/old", &mut |_| Ok("new".into())),
+            archive.create_object("backup/new", "new".into()),
+            archive.delete_object("backup/old"),
+        ]
+    });
+    executor.take_job().unwrap().1();
+    assert_eq!(receiver.recv().unwrap().map(|result| result.is_ok()), [false; 4]);
+    assert_eq!(archive.read_range("backup/old", 0..3).unwrap(), "old");
+    assert!(!archive.has_object("backup/new").unwrap());
+}
+
+#[test]
+fn a_leader_without_a_source_does_not_count_an_inherited_object_as_copied() {
+    let mut leader = Leader::start();
+    let storage = leader.store.get_storage().clone();
+    let chain = Chain { archive: storage.get_archive().unwrap(), group: GroupId(0) };
+    let name = "shard-0/a.segment".into();
+    let objects = vec![FileObject { name, size_bytes: 7, hash: 1, is_inherited: true }];
+    let first = encode_frame(&StoredCheckpoint { objects, ..StoredCheckpoint::default() });
+    chain.archive.insert_object(&chain.get_checkpoint_name(0), first).unwrap();
+    leader.maintenance.mark = Some(CheckpointMark { batch_number: 1, min_index: LogIndex(0) });
+    leader.run_jobs(1);
+    leader.maintenance.request_verification(Timestamp(1));
+    leader.run_jobs(1);
+    let mut status = BackupStatus::default();
+    leader.maintenance.complete_status(&mut status);
+    assert_eq!((status.inherited_bytes, status.verification.is_some()), (7, false));
+    assert!(status.error.unwrap().contains("lacks the table [restore]"));
 }
 
 #[test]

@@ -14,7 +14,7 @@ use tailfold_protocol::{
     backup::{DamagedObject, MAX_DAMAGED_OBJECT_COUNT, Period, Verification},
     machine::JobClass,
 };
-use tailfold_storage::{DurableCheckpoint, GroupStore, Storage, StorageError};
+use tailfold_storage::{Archive, DurableCheckpoint, GroupStore, Storage, StorageError};
 
 use crate::{
     Registration,
@@ -33,6 +33,8 @@ const EXPIRIES_PER_WINDOW: u32 = 8;
 pub(crate) struct JobContext {
     /// As of the job's start.
     checkpoint: DurableCheckpoint,
+    /// Refuses changes after a mount, so they apply only to the volume that the job has checked.
+    pinned_archive: Option<Arc<dyn Archive>>,
 }
 
 impl JobContext {
@@ -40,10 +42,13 @@ impl JobContext {
         store: &GroupStore,
         job: impl FnOnce(&Self) -> T + Send + 'static,
     ) -> Receiver<T> {
-        let context = Self { checkpoint: store.get_durable_checkpoint() };
+        let checkpoint = store.get_durable_checkpoint();
         let (sender, receiver) = sync_channel(1);
         // The receiver is gone if the leadership has ended.
-        let job = Box::new(move || drop(sender.send(job(&context))));
+        let job = Box::new(move || {
+            let pinned_archive = checkpoint.get_storage().pin_archive_volume();
+            drop(sender.send(job(&Self { checkpoint, pinned_archive })));
+        });
         store.get_executor().spawn(JobClass::Backup, job);
         receiver
     }
@@ -53,7 +58,8 @@ impl JobContext {
     }
 
     pub fn get_chain(&self) -> Chain<'_> {
-        let archive = self.get_storage().get_archive().expect("a backup has an archive");
+        let archive = self.pinned_archive.as_deref().or(self.get_storage().get_archive());
+        let archive = archive.expect("a backup has an archive");
         Chain { archive, group: self.checkpoint.get_group() }
     }
 
@@ -272,8 +278,13 @@ impl Worker {
         {
             // An earlier leader can have copied it. One that the source has lost stays missing, which
             // every verification reports.
-            if !archive.has_object(&object.name)? {
-                object.upload_copy(archive, &context.checkpoint)?;
+            if !archive.has_object(&object.name)?
+                && !object.upload_copy(archive, &context.checkpoint)?
+                && context.get_storage().get_sources().is_none()
+            {
+                let cause = "only the source of the restore has it, and the leader's node.toml lacks \
+                             the table [restore]; copy that from another log node, and restart the leader";
+                return Err(StorageError::new_unavailable(&object.name, cause));
             }
             copied_bytes += object.size_bytes;
             self.copied_names.extend(self.inherited_objects.pop().map(|object| object.name));

@@ -96,7 +96,7 @@ impl ObjectStoreArchive {
                 let staging_directory = root.join(prefix).join(STAGING_DIRECTORY);
                 (
                     Box::new(LocalFileSystem::new().with_fsync(true)),
-                    Some(ArchiveDirectory { root, staging_directory }),
+                    Some(ArchiveDirectory { root, staging_directory, pinned_volume: None }),
                 )
             }
             _ => return Err(URL_ERROR.into()),
@@ -311,7 +311,7 @@ impl Archive for ObjectStoreArchive {
     fn delete_object(&self, name: &str) -> io::Result<()> {
         let path = self.get_path(name)?;
         if let Some(directory) = &self.directory {
-            directory.remove_upload_files(&get_file_path(&path)?)?;
+            return directory.delete_file(&get_file_path(&path)?);
         }
         match self.wait_for(self.store.delete(&path)) {
             Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(()),
@@ -321,6 +321,53 @@ impl Archive for ObjectStoreArchive {
 
     fn has_reported_refusal_as_missing(&self) -> bool {
         self.has_reported_refusal_as_missing.load(Ordering::Relaxed)
+    }
+
+    fn pin_volume(self: Arc<Self>) -> Option<Arc<dyn Archive>> {
+        let directory = self.directory.as_ref()?.pin_volume();
+        Some(Arc::new(PinnedArchive { archive: self, directory }))
+    }
+}
+
+/// The result of [`Archive::pin_volume`].
+struct PinnedArchive {
+    archive: Arc<ObjectStoreArchive>,
+    directory: ArchiveDirectory,
+}
+
+impl PinnedArchive {
+    fn resolve_name(&self, name: &str) -> io::Result<PathBuf> {
+        get_file_path(&self.archive.get_path(name)?)
+    }
+}
+
+impl Archive for PinnedArchive {
+    fn put_object(
+        &self,
+        name: &str,
+        pieces: &mut dyn Iterator<Item = io::Result<Bytes>>,
+    ) -> io::Result<()> {
+        self.directory.put_file(&self.resolve_name(name)?, pieces)
+    }
+
+    fn create_object(&self, name: &str, content: Bytes) -> io::Result<()> {
+        self.directory.create_file(&self.resolve_name(name)?, content)
+    }
+
+    fn update_object(&self, name: &str, update: &mut ObjectUpdate<'_>) -> io::Result<()> {
+        self.directory.update_file(&self.resolve_name(name)?, update)
+    }
+
+    fn read_range(&self, name: &str, range: Range<u64>) -> io::Result<Bytes> {
+        self.archive.read_range(name, range)
+    }
+
+    fn read_entity_tag(&self, name: &str) -> io::Result<String> {
+        self.archive.read_entity_tag(name)
+    }
+
+    fn delete_object(&self, name: &str) -> io::Result<()> {
+        self.directory.delete_file(&self.resolve_name(name)?)
     }
 }
 

@@ -6,7 +6,7 @@
 use std::{
     fs,
     io::{self, Write},
-    os::unix::fs::{DirBuilderExt, PermissionsExt},
+    os::unix::fs::{DirBuilderExt, MetadataExt, PermissionsExt},
     path::{Path, PathBuf},
 };
 
@@ -19,14 +19,40 @@ use super::{ObjectUpdate, skip_missing};
 /// The set-group-id bit and the group's write permission.
 const SHARED_DIRECTORY_MODE: u32 = 0o2020;
 
+#[derive(Clone)]
 pub(super) struct ArchiveDirectory {
     /// It is never created, because it can be a mount point.
     pub root: PathBuf,
     /// Holds the files of the uploads in progress. It is below `root`.
     pub staging_directory: PathBuf,
+    /// If present, a change fails unless it reaches this volume.
+    pub pinned_volume: Option<VolumeId>,
 }
 
+/// The device and the inode of the root. The default matches no directory.
+#[derive(Clone, Copy, Default, PartialEq, Eq)]
+pub(super) struct VolumeId(u64, u64);
+
 impl ArchiveDirectory {
+    pub fn pin_volume(&self) -> Self {
+        Self { pinned_volume: Some(self.read_volume_id().unwrap_or_default()), ..self.clone() }
+    }
+
+    fn read_volume_id(&self) -> io::Result<VolumeId> {
+        self.require_root().map(|root| VolumeId(root.dev(), root.ino()))
+    }
+
+    /// Success shows that what the caller has opened or created before is on the pinned volume.
+    fn verify_volume(&self) -> io::Result<()> {
+        match self.pinned_volume {
+            Some(pinned) if pinned != self.read_volume_id()? => Err(io::Error::other(format!(
+                "another volume was mounted at {} during this job",
+                self.root.display()
+            ))),
+            _ => Ok(()),
+        }
+    }
+
     pub fn require_root(&self) -> io::Result<fs::Metadata> {
         fs::metadata(&self.root).ok().filter(fs::Metadata::is_dir).ok_or_else(|| {
             let message = format!("{} is not a directory; create or mount it", self.root.display());
@@ -65,8 +91,19 @@ impl ArchiveDirectory {
         sync_parent(path)
     }
 
+    /// Durably removes the object at `path`, through its open directory, which no mount redirects.
+    pub fn delete_file(&self, path: &Path) -> io::Result<()> {
+        self.remove_upload_files(path)?;
+        let parent = skip_missing(fs::File::open(get_parent(path)))?;
+        self.verify_volume()?;
+        let Some(parent) = parent else { return Ok(()) };
+        let name = path.file_name().expect("an object has a name");
+        let result = rustix::fs::unlinkat(&parent, name, rustix::fs::AtFlags::empty());
+        skip_missing(result.map_err(io::Error::from))?.map_or(Ok(()), |()| parent.sync_all())
+    }
+
     /// Removes the content that uploads of the object at `path` have staged.
-    pub fn remove_upload_files(&self, path: &Path) -> io::Result<()> {
+    fn remove_upload_files(&self, path: &Path) -> io::Result<()> {
         skip_missing(remove_files(&self.staging_directory, &self.get_upload_prefix(path), None))
             .map(drop)
     }
@@ -93,9 +130,11 @@ impl ArchiveDirectory {
         let directory_mode = if is_shared { 0o770 } else { 0o700 };
         self.create_directory(get_parent(path), directory_mode)?;
         self.create_directory(directory, directory_mode)?;
-        (tempfile::Builder::new().prefix(prefix).rand_bytes(16))
+        let staged = (tempfile::Builder::new().prefix(prefix).rand_bytes(16))
             .permissions(fs::Permissions::from_mode(directory_mode & 0o666))
-            .tempfile_in(directory)
+            .tempfile_in(directory)?;
+        // A volume that is mounted later lacks this file, so its rename fails.
+        self.verify_volume().map(|()| staged)
     }
 
     /// Durably creates `path` and its ancestors below the root.
@@ -152,6 +191,7 @@ mod tests {
             let directory = ArchiveDirectory {
                 root: root.path().into(),
                 staging_directory: root.path().join("staging"),
+                pinned_volume: None,
             };
             let paths = ["a/b/put", "a/b/created", "a/b/updated", "a/b", "a"]
                 .map(|name| root.path().join(name));

@@ -8,7 +8,10 @@
 use std::{
     io,
     path::PathBuf,
-    sync::atomic::{AtomicBool, Ordering},
+    sync::{
+        Arc,
+        atomic::{AtomicBool, Ordering},
+    },
 };
 
 use bytes::Bytes;
@@ -165,6 +168,11 @@ impl Storage {
     /// Returns whether the archive is a directory, which one node can lose while the others have it.
     pub fn has_mounted_archive(&self) -> bool {
         self.archive_identity.as_ref().is_some_and(|identity| identity.url.starts_with("file:"))
+    }
+
+    /// See [`Archive::pin_volume`]. Blocks.
+    pub fn pin_archive_volume(&self) -> Option<Arc<dyn Archive>> {
+        self.archive.clone()?.pin_volume()
     }
 
     /// Returns whether this node has ever read the archive's marker at its URL.

@@ -78,6 +78,12 @@ pub trait Archive: Send + Sync {
     /// Succeeds if the object does not exist.
     fn delete_object(&self, name: &str) -> io::Result<()>;
 
+    /// For a directory, returns a view that changes only the volume that is mounted there now, and
+    /// fails otherwise. Reads use the path as before.
+    fn pin_volume(self: Arc<Self>) -> Option<Arc<dyn Archive>> {
+        None
+    }
+
     /// Returns whether some `NotFound` stood for a refusal, so that its object can exist.
     fn has_reported_refusal_as_missing(&self) -> bool {
         false

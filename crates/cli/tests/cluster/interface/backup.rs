@@ -461,6 +461,72 @@ async fn dev_refuses_a_directory_whose_cluster_has_run_elsewhere() {
 }
 
 #[tokio::test]
+async fn dev_refuses_options_that_differ_from_the_existing_cluster() {
+    let (fixture, archive) = start_fixture().await;
+    let url = create_directory_archive(archive.path()).url;
+    let settings = tailfold_cluster::ClusterSettings {
+        shard_count: 2,
+        archive: Some(create_directory_archive(archive.path())),
+        ..Default::default()
+    };
+    let (directory, binary) = (tempdir().unwrap(), crate::support::BINARY);
+    let options = tailfold_cluster::LocalOptions::new(binary);
+    let options = tailfold_cluster::LocalOptions { settings, agent_count: 1, ..options };
+    drop(tailfold_cluster::LocalCluster::start(directory.path(), options).unwrap());
+    for (options, expected) in [
+        ("--shards 3".into(), "--shards is 3, but the cluster in --data-dir has 2"),
+        ("--shards 2 --archive-url file:///other".into(), "--archive-url is file:///other"),
+        (
+            format!("--archive-url {url} --archive-after 1d --restore-window 1h"),
+            "--restore-window is",
+        ),
+    ] {
+        let command = format!("dev --data-dir {} {options}", directory.path().display());
+        fixture.run_command(&command, "").await.assert_command_failure(expected);
+    }
+}
+
+#[tokio::test]
+async fn an_added_log_node_gets_the_source_although_the_other_directories_were_moved() {
+    let (mut fixture, archive) = start_fixture().await;
+    wait_for_backup(&fixture).await;
+    fixture.cluster.kill_nodes();
+    run_init(&fixture, archive.path(), "restored").await.get_text();
+    let path = fixture.cluster.get_directory().get_path().with_file_name("restored");
+    let directory = tailfold_cluster::ClusterDirectory::open(&path).unwrap();
+    let config = directory.load_node(NodeId::new(Role::Log, 0)).unwrap();
+    let map = config.load_cluster_map().unwrap();
+    fs::remove_dir_all(&config.directory).unwrap();
+    let client = tailfold_cluster::NodeSpec::new_client(NodeId::new(Role::Client, 1));
+    let spec = tailfold_cluster::NodeSpec { id: NodeId::new(Role::Log, 1), ..client };
+    assert_eq!(directory.add_node(&spec, &map).unwrap().restore, Some(config.restore.unwrap()));
+}
+
+#[tokio::test]
+async fn a_restore_names_the_damaged_object_of_a_module() {
+    let (mut fixture, archive) = start_fixture().await;
+    wait_for_backup(&fixture).await;
+    // The election causes a checkpoint, which has the module as a file.
+    fixture.cluster.kill_nodes();
+    let count_checkpoints = || find_objects(archive.path(), "metadata/checkpoints/").len();
+    let previous_count = count_checkpoints();
+    fixture.cluster.start_nodes().and_then(|()| fixture.cluster.wait_until_ready()).unwrap();
+    let is_uploaded = async || count_checkpoints() > previous_count;
+    wait_until("the metadata group has uploaded a checkpoint", is_uploaded).await.unwrap();
+    fixture.run_command("backup verify", "").await.get_text();
+    wait_for_backup(&fixture).await;
+    fixture.cluster.kill_nodes();
+    for path in find_objects(archive.path(), "metadata/files/") {
+        let mut content = fs::read(&path).unwrap();
+        // The first block follows a header of 12 bytes.
+        content[20] ^= 1;
+        fs::write(path, content).unwrap();
+    }
+    let reply = run_init(&fixture, archive.path(), "restored").await;
+    reply.assert_command_failure("the backup's object backup/metadata/files/");
+}
+
+#[tokio::test]
 async fn an_unreadable_latest_cluster_does_not_hide_the_id_of_its_source() {
     let (mut fixture, archive) = start_fixture().await;
     wait_for_backup(&fixture).await;
