@@ -3,6 +3,7 @@
 use std::{
     collections::{BTreeMap, BTreeSet},
     sync::{Arc, mpsc},
+    time::Duration,
 };
 
 use bytes::Bytes;
@@ -53,6 +54,8 @@ pub struct Host {
     pub config: AgentConfig,
     pub seed: u64,
     pub metrics: Metrics,
+    /// Returns the calling thread's CPU time. A simulation has no such clock.
+    pub read_cpu_time: Option<fn() -> Duration>,
     /// The estimated fold time and the input count since the last tick.
     pub fold_ns: u64,
     pub fold_time_meter: FoldTimeMeter,
@@ -96,6 +99,7 @@ impl Host {
             config,
             seed,
             metrics,
+            read_cpu_time: None,
             fold_ns: 0,
             fold_time_meter: FoldTimeMeter::default(),
             input_count: 0,

@@ -1,6 +1,6 @@
 //! A workload's instance with its uncommitted results. It can move to another thread.
 
-use std::collections::VecDeque;
+use std::{collections::VecDeque, time::Duration};
 
 use tailfold_protocol::{
     InputOffset,
@@ -22,6 +22,11 @@ const REJECTION_NS: u64 = 20_000;
 /// The gas that a guest uses in a microsecond, as in [`ReplayCost::estimate_duration`].
 pub const GAS_PER_US: u64 = 5000;
 
+/// A smaller state mostly fits the caches, and its snapshots are frequent despite a wrong estimate.
+const MIN_MEASURED_MEMORY_BYTES: usize = 4 << 20;
+/// One in this many transactions outside a task is measured, because the clock is a system call.
+const SAMPLE_INTERVAL: u32 = 64;
+
 pub fn estimate_gas_ns(gas: u64) -> u64 {
     gas / (GAS_PER_US / 1000)
 }
@@ -30,6 +35,8 @@ pub struct WorkloadInstance {
     pub workload: Workload,
     pub results: UncommittedResults,
     pub schedule: SnapshotSchedule,
+    /// Returns the calling thread's CPU time, which a pause or a wait for a core does not advance.
+    pub read_cpu_time: Option<fn() -> Duration>,
     pub is_capturing: bool,
     /// Carries a capture that a job completed to the event loop.
     pub completed_capture: Option<Box<CapturedSnapshot>>,
@@ -69,6 +76,7 @@ impl WorkloadInstance {
             workload,
             results: UncommittedResults::new(position),
             schedule,
+            read_cpu_time: None,
             is_capturing: false,
             completed_capture: None,
             query_result: None,
@@ -86,10 +94,42 @@ impl WorkloadInstance {
         self.workload.get_position().get_point()
     }
 
+    /// Returns the clock if gas can underestimate the replay. A replay does not repeat the copies that
+    /// a capture causes, so those must not make the next snapshot due.
+    #[inline]
+    fn select_cpu_clock(&self) -> Option<fn() -> Duration> {
+        let is_large = self.workload.get_memory_bytes() >= MIN_MEASURED_MEMORY_BYTES;
+        self.read_cpu_time.filter(|_| is_large && !self.is_capturing)
+    }
+
     /// Runs the next timer that precedes `input`, or else `input`, within `gas_allowance`. After an
     /// error the instance must be discarded.
     #[inline]
     pub fn try_transaction(
+        &mut self,
+        input: &InputRecord<'_>,
+        gas_allowance: u64,
+    ) -> Result<FoldCost, RuntimeError> {
+        // A hash cannot miss the expensive inputs of a periodic sequence.
+        let is_sampled = |point: FoldPoint| {
+            let seed = point.timer_count.into();
+            xxhash_rust::xxh3::xxh3_64_with_seed(&point.offset.0.to_le_bytes(), seed)
+                .is_multiple_of(SAMPLE_INTERVAL.into())
+        };
+        let clock = self.select_cpu_clock().filter(|_| is_sampled(self.get_point()));
+        let sample = clock.map(|read_cpu_time| (read_cpu_time, read_cpu_time(), read_cpu_time()));
+        let cost = self.run_transaction(input, gas_allowance)?;
+        if let Some((read_cpu_time, previous_time, start)) = sample {
+            let clock_overhead = start.saturating_sub(previous_time);
+            let cpu_time = read_cpu_time().saturating_sub(start + clock_overhead);
+            let estimated_ns = (cost.total_ns + cost.wasted_ns) * u64::from(SAMPLE_INTERVAL);
+            self.schedule.record_cpu_time(cpu_time * SAMPLE_INTERVAL, estimated_ns);
+        }
+        Ok(cost)
+    }
+
+    #[inline]
+    fn run_transaction(
         &mut self,
         input: &InputRecord<'_>,
         gas_allowance: u64,
@@ -132,6 +172,8 @@ impl WorkloadInstance {
     pub fn run_task(&mut self, task: &mut FoldTask) -> Result<FoldCost, RuntimeError> {
         assert!(self.get_offset() < task.limit, "the task ends at its start {}", task.limit);
         let mut cost = FoldCost::default();
+        let measurement =
+            self.select_cpu_clock().map(|read_cpu_time| (read_cpu_time, read_cpu_time()));
         while let Some(input) = task.run.seek_input(self.get_offset()) {
             let mut gas_allowance = task.gas_allowance;
             while let Some((boundary, program)) =
@@ -146,7 +188,7 @@ impl WorkloadInstance {
                 self.workload.adopt_timers(boundary.starts_at, &input);
                 gas_allowance = u64::MAX;
             }
-            let added = self.try_transaction(&input, gas_allowance)?;
+            let added = self.run_transaction(&input, gas_allowance)?;
             assert!(
                 added.input_count == 0 || task.migrations.is_empty(),
                 "input {} was folded before its migrations",
@@ -164,6 +206,10 @@ impl WorkloadInstance {
             {
                 break;
             }
+        }
+        if let Some((read_cpu_time, start)) = measurement {
+            let cpu_time = read_cpu_time().saturating_sub(start);
+            self.schedule.record_cpu_time(cpu_time, cost.total_ns + cost.wasted_ns);
         }
         // Frees a run that has no further input.
         task.run.seek_input(self.get_offset());

@@ -93,10 +93,11 @@ impl Agent {
         self.host.memory.set_budget(budget, read_resident_bytes);
     }
 
-    /// Lets leaders tell the delay of the agent's own work from a fault. `read_cpu_time` returns the
-    /// CPU time of the thread that polls the agent.
+    /// Lets leaders tell the delay of the agent's own work from a fault, and corrects the
+    /// estimated replay cost of large states. `read_cpu_time` returns the calling thread's CPU time.
     pub fn set_cpu_clock(&mut self, read_cpu_time: fn() -> Duration) {
         self.iteration_meter.set_clock(read_cpu_time);
+        self.host.read_cpu_time = Some(read_cpu_time);
     }
 
     /// Returns the resident size, or without a budget the size of the instances and buffers.

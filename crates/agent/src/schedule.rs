@@ -18,6 +18,8 @@ const MIN_REPLAY_COST_FACTOR: u64 = 2;
 const ESTIMATE_INTERVAL_NS: u64 = 2_000_000;
 /// The time to read one input from a shard's store and deliver it.
 const INPUT_READ_NS: u64 = 500;
+/// Measured CPU time is divided by this, so that a slower processor keeps the estimated schedule.
+const CPU_TIME_DIVISOR: u64 = 2;
 /// A takeover avoids more replay than this where that takes an exception from the schedule.
 pub const LONG_REPLAY_NS: u64 = 2_000_000_000;
 
@@ -63,6 +65,12 @@ impl SnapshotSchedule {
     #[inline]
     pub fn record_input(&mut self, fold_ns: u64) {
         self.replay_ns += fold_ns + INPUT_READ_NS;
+    }
+
+    /// Raises the cost of recorded inputs, which was `estimated_ns`, to what their `cpu_time` shows.
+    pub fn record_cpu_time(&mut self, cpu_time: Duration, estimated_ns: u64) {
+        let measured_ns = cpu_time.as_nanos() as u64 / CPU_TIME_DIVISOR;
+        self.replay_ns += measured_ns.saturating_sub(estimated_ns);
     }
 
     /// Refreshes the threshold if enough inputs have passed. `seed` provides the jitter.

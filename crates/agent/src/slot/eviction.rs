@@ -67,6 +67,9 @@ impl Slot {
     /// Updates the application's totals in the shard and in the agent.
     #[inline]
     pub(super) fn account_bytes(&mut self, scope: &mut Scope<'_>) {
+        if let InstanceState::Present(instance) = &mut self.instance {
+            instance.read_cpu_time = scope.host.read_cpu_time;
+        }
         let mut restore_bytes = 0;
         let (instance_bytes, result_bytes) = match &self.instance {
             InstanceState::Present(instance) => {

@@ -4,10 +4,10 @@ use std::{cell::Cell, time::Duration};
 
 use tailfold_agent::AgentConfig;
 use tailfold_dispatch::{DispatchConfig, TakeoverPolicy};
-use tailfold_protocol::NodeId;
+use tailfold_protocol::{DeploymentId, NodeId, deployment::GuestLimits};
 
 use crate::{
-    cluster::{Cluster, to_agent, to_key},
+    cluster::{Cluster, NEIGHBOR_APP, to_agent, to_key},
     model::InputKind,
 };
 
@@ -270,6 +270,32 @@ fn an_agent_that_its_own_guests_delay_is_not_named() {
         cluster.get_agent(owner).machine.set_cpu_clock(read_cpu_time);
         freeze_periodically(&mut cluster, owner, 100, (43, 4));
         assert_eq!(cluster.get_status().degradations.len(), expected_count);
+    }
+}
+
+#[test]
+fn a_large_state_gets_snapshots_when_its_inputs_take_longer_than_their_gas() {
+    /// The intervals between reads are 1, 2 and 3 times `STEP_US`, in turn.
+    fn read_cpu_time<const STEP_US: u64>() -> Duration {
+        thread_local!(static READ_COUNT: Cell<u64> = const { Cell::new(0) });
+        let count = READ_COUNT.replace(READ_COUNT.get() + 1);
+        Duration::from_micros((count / 3 * 6 + [0, 1, 3][count as usize % 3]) * STEP_US)
+    }
+    const GUEST: &str =
+        r#"(module (memory (export "memory") 256) (func (export "apply") (param i32 i64 i64)))"#;
+    let clocks: [fn() -> Duration; 2] = [read_cpu_time::<2000>, read_cpu_time::<0>];
+    for (read_cpu_time, expects_snapshot) in clocks.into_iter().zip([true, false]) {
+        let mut cluster = Cluster::start(1, DispatchConfig::default(), AgentConfig::default());
+        cluster.get_agent(to_agent(0)).machine.set_cpu_clock(read_cpu_time);
+        cluster.propose_module(NEIGHBOR_APP, DeploymentId(1), GUEST, GuestLimits::default());
+        for _ in 0..1000 {
+            cluster.append_inputs([("neighbor".into(), InputKind::Plain)]);
+            cluster.run_idle(1);
+        }
+        cluster.run_idle(100);
+        let info = cluster.describe_workload("neighbor");
+        assert_eq!(info.position.next_input_offset.0, 1000);
+        assert_eq!(info.snapshot_offset.0 > 500, expects_snapshot, "{info:?}");
     }
 }
 
