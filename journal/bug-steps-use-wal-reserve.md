@@ -22,11 +22,12 @@ It costs 32 MiB on each log node. A node without it processes nothing until 64 M
 - The fix exposed a second cause. A follower that cannot flush stops applying, and refuses entries once twice `max_unapplied_bytes` of committed
   ones wait: 32 MiB by default, and 8 KiB in some of the simulator's seeds. A new leader then cannot commit its first entry. Accepting
   every entry until one of the current term commits was rejected without a run: a follower that lags far would fill its memory and its overflow file.
+  Followers [now apply entries while their memory lasts](bug-full-followers-stop-commits.md).
 - Batches become durable in order, so more than 32 MiB in flight still block every vote. A vote could pass them, but the new
   leader's first entry cannot. A copy-on-write file system can refuse writes to any reserved space.
 
-**Tests.** `steps_wait_while_the_wal_has_only_its_reserve`, `writes_a_frame_that_exceeds_the_spares_of_a_full_disk_to_the_overflow_file` and
-`a_burst_of_steps_within_the_followers_apply_backlog_leaves_space_for_elections`. The expected failures are
-`a_burst_of_steps_leaves_the_reserve_of_a_full_disk_to_elections` and `entries_that_exceed_the_overflow_file_leave_space_for_a_vote`.
+**Tests.** `steps_wait_while_the_wal_has_only_its_reserve`, `writes_a_frame_that_exceeds_the_spares_of_a_full_disk_to_the_overflow_file`,
+`a_burst_of_steps_within_the_followers_apply_backlog_leaves_space_for_elections` and
+`a_burst_of_steps_leaves_the_reserve_of_a_full_disk_to_elections`. The expected failure is `entries_that_exceed_the_overflow_file_leave_space_for_a_vote`.
 The burst could not pass the scenario's final check of 15 s even without a full disk, because its backlog takes 100 s with segments of
 1 KiB. The scenario now first waits for the backlog, and requires 500 outputs in every 15 s.

@@ -39,7 +39,9 @@ pub fn check_request(
             // A session holds no records, so the token's own scope suffices.
             let app = grant.and_then(|grant| grant.app.as_deref()).unwrap_or_default();
             let key_prefix = grant.map_or("", |grant| &grant.key_prefix);
-            session.authorize_action(map, Action::Append, Scope::Workloads { app, key_prefix })
+            session.authorize_action(map, Action::Append, Scope::Workloads { app, key_prefix })?;
+            // Its appends would be refused, and its own commit can wait for space.
+            check_disks(context)
         }
         ShardRequest::Append(append) => check_records(context, state, session, &append.records),
         ShardRequest::KafkaCommand(command) => {

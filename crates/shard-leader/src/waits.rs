@@ -32,12 +32,23 @@ impl Describer<'_, '_> {
         let stall = self.measure_age(workload.last_progress_at);
         let blocker = if let Some(blocker) = self.proposals.find_blocker(workload.app) {
             blocker
+        } else if stall > MAX_WAIT && self.is_waiting_for_space(workload.app) {
+            Blocker::Storage
         } else if stall > MAX_WAIT {
             Blocker::Owner(self.dispatcher.get_assignment(index, workload.app).0)
         } else {
             Blocker::Backlog
         };
         Some(InputWait { duration, stall, blocker })
+    }
+
+    /// Returns whether a full disk prevents the proposal or the commit of the steps of `app`.
+    fn is_waiting_for_space(&self, app: AppId) -> bool {
+        let is_commit_stalled = self.proposals.has_unapplied_entries()
+            && self.measure_age(self.state.time) > MAX_WAIT / 2;
+        self.context.consensus.find_full_disk().is_some()
+            && (is_commit_stalled
+                || self.proposals.has_delayed_steps(self.context.now.monotonic, app))
     }
 
     pub fn list_waits(&self) -> Vec<Wait> {

@@ -422,7 +422,7 @@ impl Replica {
         while applied_bytes < limit_bytes && self.checkpoints.can_apply()
 && self.checkpoints.complete_seal(&self.raft, self.host.get_service(), lane.now.monotonic)
 // A leader refuses inputs instead, so that steps and reads continue.
-&& (self.raft.is_leader() || !self.host.get_store().is_backlogged())
+&& (self.raft.is_leader() || !self.host.get_store().is_backlogged() || self.can_defer_flushes(io))
 && let Some((index, entry)) = self.raft.get_next_committed_entry()
         {
             let entry = entry.clone();
@@ -449,6 +449,20 @@ impl Replica {
             self.tail_retention.compact_log(&mut self.raft, lane, durable_index);
         }
         Ok(applied_bytes >= limit_bytes)
+    }
+
+    /// No flush succeeds on a full disk. If commits need this follower, it applies entries while its
+    /// memory lasts. A quarter of the budget remains for those that it then accepts without applying.
+    fn can_defer_flushes(&self, io: &ServiceIo<'_>) -> bool {
+        let (membership, memory) = (self.raft.get_membership(), &io.lane.node.isolation.memory);
+        let nodes = membership.voters.iter().map(|voter| voter.get_node());
+        let voters_with_space = nodes.filter(|node| {
+            !io.peers.is_silent(*node)
+                && io.peers.get_health(*node).is_some_and(|health| !health.is_disk_full)
+        });
+        io.lane.node.is_disk_full()
+            && memory.get_available_bytes() > memory.get_limit_bytes() / 4
+            && voters_with_space.count() < membership.get_majority_count()
     }
 
     fn apply_entry(

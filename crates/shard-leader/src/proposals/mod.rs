@@ -225,6 +225,10 @@ impl Proposals {
         }
     }
 
+    pub fn has_unapplied_entries(&self) -> bool {
+        !self.unapplied_entries.is_empty()
+    }
+
     /// Returns whether commands wait because too much is proposed and not yet applied.
     pub(super) fn is_pipeline_full(&self) -> bool {
         let sizes = self.unapplied_entries.iter().map(|entry| entry.uncompressed.len());

@@ -88,10 +88,7 @@ fn a_full_disk_of_the_leader_alone_fails_no_append() {
     });
 }
 
-/// Known issue: followers that cannot flush stop applying, and at the small `max_unapplied_bytes` of
-/// some seeds they then refuse the new leader's first entry.
 #[test]
-#[should_panic(expected = "no replica reports a reachable leader")]
 fn a_burst_of_steps_leaves_the_reserve_of_a_full_disk_to_elections() {
     require_read_after_burst(None);
 }

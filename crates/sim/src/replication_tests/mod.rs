@@ -9,6 +9,7 @@ mod degradation;
 mod failed_disks;
 mod failover;
 mod first_start;
+mod full_data_disks;
 mod full_disks;
 mod leader_orders;
 mod membership;
