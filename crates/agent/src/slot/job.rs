@@ -58,8 +58,7 @@ impl Slot {
             "workload {workload} already has an instance or a job"
         );
         let job_id = scope.host.allocate_job_id();
-        self.instance =
-            InstanceState::InJob { job_id, end, committed_at_start: self.committed.offset };
+        self.instance = InstanceState::InJob { job_id, end, ready_point: self.get_ready_point() };
         self.account_bytes(scope);
         scope.host.guest_pool.record_start(scope.now, request);
         scope.host.spawn_guest_job(request.flow, move || {
@@ -73,12 +72,12 @@ impl Slot {
             (JobResult::Encoded(snapshot), _) => self.upload_snapshot(scope, snapshot),
             (
                 JobResult::Returned { job_id, result, .. },
-                InstanceState::InJob { job_id: expected_id, committed_at_start, .. },
+                InstanceState::InJob { job_id: expected_id, ready_point, .. },
             ) if job_id == *expected_id => {
-                let committed_at_start = *committed_at_start;
+                let ready_point = *ready_point;
                 let result = result.map(|(instance, cost, run)| {
                     // A busy standby is always one job behind the committed position.
-                    if run.is_some() && instance.get_offset() >= committed_at_start {
+                    if run.is_some() && instance.get_point() >= ready_point {
                         self.send_ready_notice(scope);
                     }
                     if run.is_some() {

@@ -56,7 +56,8 @@ enum InstanceState {
     InJob {
         job_id: u64,
         end: InputOffset,
-        committed_at_start: InputOffset,
+        /// [`Slot::get_ready_point`] at the start of the job, or at a later assignment.
+        ready_point: FoldPoint,
     },
     Present(Box<WorkloadInstance>),
 }
@@ -240,6 +241,11 @@ impl Slot {
             (true, false, false);
         self.snapshot.targets = Vec::new();
         self.snapshot.stored_offset = assignment.snapshot_offset;
+        self.snapshot.assigned_point = point;
+        let current_ready_point = self.get_ready_point();
+        if let InstanceState::InJob { ready_point, .. } = &mut self.instance {
+            *ready_point = current_ready_point;
+        }
         self.record_position(assignment.position);
     }
 
@@ -391,7 +397,7 @@ impl Slot {
                     port.send_report(scope.network);
                 }
             }
-            if instance.get_offset() >= self.committed.offset {
+            if instance.get_point() >= self.get_ready_point() {
                 self.send_ready_notice(scope);
             }
         }
@@ -414,6 +420,16 @@ impl Slot {
                 format_args!("divergence: expected={committed:?}, actual={own:?}"),
             );
             self.unverified = Some(committed);
+        }
+    }
+
+    /// Returns the point that the instance must reach before a [`Notice::Ready`]. A pause among timers
+    /// withholds the input that they precede, so no instance can repeat them.
+    #[inline]
+    fn get_ready_point(&self) -> FoldPoint {
+        match self.committed.offset < self.input_tail {
+            true => self.committed,
+            false => self.committed.offset.into(),
         }
     }
 

@@ -153,6 +153,8 @@ impl Slot {
         chunks: Vec<Bytes>,
     ) {
         self.discard_instance(scope);
+        // The shard has no later snapshot to offer, so `discard_outdated_instance` keeps this one.
+        self.snapshot.assigned_point = Default::default();
         let mut chunks: Vec<_> = chunks.into_iter().map(Some).collect();
         let offsets = snapshot.iter().flat_map(|snapshot| &snapshot.chunk_offsets);
         for offset in offsets.skip(chunks.len()) {

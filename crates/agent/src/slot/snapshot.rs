@@ -9,7 +9,8 @@
 //! In a long series of timers before one input, the owner takes snapshots that only restores use.
 
 use tailfold_protocol::{
-    InputOffset, agent::Notice, machine::JobClass, step::Position, version::FormatVersion,
+    InputOffset, agent::Notice, machine::JobClass, step::Position, timer::FoldPoint,
+    version::FormatVersion,
 };
 use tailfold_runtime::{CapturedSnapshot, EncodedSnapshot};
 
@@ -47,6 +48,8 @@ pub(super) struct SnapshotState {
     is_encoding: bool,
     /// The offset of the shard's latest snapshot at the assignment.
     pub stored_offset: InputOffset,
+    /// The committed point at the assignment, unless a restore has begun since.
+    pub assigned_point: FoldPoint,
     /// The average fold time of an input in the last fold of several inputs or of an expensive one.
     pub input_ns: u64,
     /// The schedule's threshold, for the time in which a job has the instance.
@@ -84,11 +87,26 @@ impl Slot {
     /// Discards a new owner's instance if a restore is much faster than its replay.
     pub(super) fn discard_outdated_instance(&mut self, scope: &mut Scope<'_>) {
         let InstanceState::Present(instance) = &self.instance else { return };
-        let SnapshotState { stored_offset, input_ns, interval_ns, .. } = self.snapshot;
-        let replay_ns =
-            stored_offset.0.saturating_sub(instance.get_offset().0).saturating_mul(input_ns);
+        let SnapshotState { stored_offset, assigned_point, input_ns, interval_ns, .. } =
+            self.snapshot;
+        let point = instance.get_point();
+        let input_count = stored_offset.0.saturating_sub(point.offset.0);
+        // The number of timers that remain in the instance's series is at most that of all its timers.
+        let mut timer_count = match input_count > 0 && point.timer_count > 0 {
+            true => instance.workload.get_timers().get_count() as u64,
+            false => 0,
+        };
+        // An assignment does not name the snapshot among timers, which is near its position.
+        if point < assigned_point
+            && scope.network.get_wire_version(scope.port.main) >= FormatVersion::V4
+        {
+            let folded_count =
+                if point.offset == assigned_point.offset { point.timer_count } else { 0 };
+            timer_count += u64::from(assigned_point.timer_count - folded_count);
+        }
+        let replay_ns = (input_count + timer_count).saturating_mul(input_ns);
         if self.is_owner() && replay_ns >= LONG_REPLAY_NS + interval_ns {
-            self.snapshot.stored_offset = InputOffset(0);
+            (self.snapshot.stored_offset, self.snapshot.assigned_point) = Default::default();
             self.evict(scope);
         }
     }

@@ -5,7 +5,8 @@ use std::time::Duration;
 use tailfold_agent::AgentConfig;
 use tailfold_dispatch::{DispatchConfig, TakeoverPolicy};
 use tailfold_protocol::{
-    DeploymentId, deployment::GuestLimits, machine::JobClass, version::FormatVersion,
+    DeploymentId, deployment::GuestLimits, machine::JobClass, shard::WorkloadInfo,
+    version::FormatVersion,
 };
 
 use crate::{
@@ -239,4 +240,88 @@ fn a_standby_that_falls_behind_delays_neither_snapshots_nor_a_takeover() {
     cluster.run_idle(50);
     let info = cluster.describe_workload("neighbor");
     assert_eq!(info.position.next_input_offset, info.input_tail);
+}
+
+/// Starts a series of 4,000 timers that costs 12 s, and returns soon after its first commits.
+fn start_long_timer_series() -> (Cluster, WorkloadInfo) {
+    let mut cluster = start_with_standbys();
+    let limits = GuestLimits { sandbox_version: FormatVersion::V3, ..GuestLimits::default() };
+    let guest = (TIMER_GUEST.replace("70000", "600000").replace("const 2000)", "const 4000)"))
+        .replace("(loop $work", &format!("(loop $work {}", "(drop (i32.const 0))".repeat(8)));
+    cluster.propose_module(NEIGHBOR_APP, DeploymentId(1), &guest, limits);
+    cluster.append_inputs([("neighbor".into(), InputKind::Plain)]);
+    cluster.run_idle(900);
+    let info = wait_for_workload(&mut cluster, |info| info.position.timer_count >= 100);
+    (cluster, info)
+}
+
+fn wait_for_workload(
+    cluster: &mut Cluster,
+    condition: impl Fn(&WorkloadInfo) -> bool,
+) -> WorkloadInfo {
+    let mut infos = (0..15_000).map(|_| cluster.describe_workload("neighbor"));
+    infos.find(condition).expect("the workload has not reached the condition")
+}
+
+/// Returns the longest time without a commit until `input_count` inputs have committed.
+fn measure_max_commit_gap(cluster: &mut Cluster, input_count: u64) -> Duration {
+    let mut position = cluster.describe_workload("neighbor").position;
+    let (mut committed_at, mut max_gap) = (cluster.now.monotonic, Duration::ZERO);
+    while position.next_input_offset.0 < input_count {
+        let info = cluster.describe_workload("neighbor");
+        max_gap = max_gap.max(cluster.now.monotonic.duration_since(committed_at));
+        assert!(max_gap < Duration::from_secs(15), "{info:?}");
+        if info.position != position {
+            (position, committed_at) = (info.position, cluster.now.monotonic);
+        }
+    }
+    max_gap
+}
+
+#[test]
+fn an_owner_that_resumes_behind_a_series_of_timers_does_not_interrupt_it() {
+    let (mut cluster, info) = start_long_timer_series();
+    cluster.get_agent(info.owner.unwrap()).is_frozen = true;
+    wait_for_workload(&mut cluster, |info| info.position.timer_count >= 3000);
+    cluster.get_agent(info.owner.unwrap()).is_frozen = false;
+    let max_gap = measure_max_commit_gap(&mut cluster, 2);
+    assert!(max_gap.as_millis() < 50, "{max_gap:?}");
+    wait_for_workload(&mut cluster, |current| current.owner == info.owner);
+}
+
+/// Freezes the standby until `condition` holds, and then kills the owner. The series waits for
+/// `delay_ms` after the freeze, in which the leader can detect it.
+fn require_fast_takeover_by_stale_standby(
+    delay_ms: u64,
+    condition: impl Fn(&WorkloadInfo) -> bool,
+) {
+    let (mut cluster, info) = start_long_timer_series();
+    let (owner, standby) = (info.owner.unwrap(), info.standby.unwrap());
+    cluster.get_agent(standby).is_frozen = true;
+    cluster.get_agent(owner).are_jobs_paused = true;
+    cluster.run_idle(delay_ms);
+    cluster.get_agent(owner).are_jobs_paused = false;
+    wait_for_workload(&mut cluster, condition);
+    cluster.get_agent(standby).is_frozen = false;
+    cluster.run_idle(50);
+    cluster.kill_agent(owner);
+    cluster.append_inputs([("neighbor".into(), InputKind::Plain)]);
+    let max_gap = measure_max_commit_gap(&mut cluster, 3);
+    assert!(max_gap.as_millis() < 400, "the standby repeats the series: {max_gap:?}");
+}
+
+#[test]
+fn a_standby_behind_a_series_of_timers_restores_the_snapshot_among_them() {
+    require_fast_takeover_by_stale_standby(0, |info| info.position.timer_count >= 3500);
+}
+
+#[test]
+fn a_standby_behind_a_series_of_timers_restores_the_snapshot_after_them() {
+    require_fast_takeover_by_stale_standby(1500, |info| info.snapshot_offset.0 >= 2);
+}
+
+#[test]
+#[should_panic(expected = "the standby repeats the series")]
+fn a_standby_behind_a_series_of_timers_skips_it_before_its_ordinary_snapshot() {
+    require_fast_takeover_by_stale_standby(0, |info| info.position.next_input_offset.0 >= 2);
 }
