@@ -58,7 +58,8 @@ impl GroupView<'_> {
     }
 
     /// Returns the recent worst time in which this node and a majority sync a vote, or `None` if too
-    /// few voters respond.
+    /// few voters respond. A replica whose id has no vote can win only a recovery, which needs the
+    /// slowest node.
     pub(crate) fn estimate_vote_latency(&self, raft: &RaftNode) -> Option<Duration> {
         let own_delay = self.get_own_health().network_delay;
         let get_latency = |health: NodeHealth| {
@@ -73,9 +74,10 @@ impl GroupView<'_> {
             peers.filter_map(|node| self.peers.get_health(node)).map(get_latency).collect();
         latencies.push(Duration::ZERO);
         latencies.sort_unstable();
-        Some(
-            get_latency(self.get_own_health())
-                .max(*latencies.get(raft.get_membership().get_majority_count() - 1)?),
-        )
+        let peer_latency = match raft.is_voter() || raft.get_leader().is_some() {
+            true => latencies.get(raft.get_membership().get_majority_count() - 1),
+            false => latencies.last(),
+        };
+        Some(get_latency(self.get_own_health()).max(*peer_latency?))
     }
 }

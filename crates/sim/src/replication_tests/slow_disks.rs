@@ -26,3 +26,29 @@ fn elects_a_leader_although_a_vote_takes_seconds_to_sync() {
         });
     }
 }
+
+/// The last of five replicas has a slow disk, and those from `first_index` lose power.
+fn require_recovery_with_slow_disk(first_index: usize) {
+    run_scenario(5, 5, |simulation, nodes| {
+        simulation.world.get_host(nodes[4]).added_write_latency = Duration::from_millis(2_200);
+        simulation.run_for(3 * SECOND)?;
+        nodes[first_index..].iter().for_each(|node| simulation.world.cut_power(*node));
+        for node in &nodes[first_index..] {
+            simulation.start_node(*node)?;
+        }
+        let state = simulation.append_one_input(2 * MAX_STALL)?;
+        assert_eq!(state, AppendState::Acknowledged, "the recovery has not ended");
+        simulation.world.get_host(nodes[4]).added_write_latency = Duration::ZERO;
+        Ok(())
+    });
+}
+
+#[test]
+fn a_recovery_waits_for_the_slowest_disk() {
+    require_recovery_with_slow_disk(0);
+}
+
+#[test]
+fn a_recovery_beside_surviving_voters_waits_for_the_slowest_disk() {
+    require_recovery_with_slow_disk(2);
+}
