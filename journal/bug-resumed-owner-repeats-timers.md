@@ -14,8 +14,8 @@ counts the timers that it lacks as replay, and restores the snapshot among timer
 **Cost.** An agent that folds no faster than the acting owner becomes ready only after the series, so a planned move waits that long.
 The restore needs format version 4.
 
-**Open.** A new owner still repeats the rest of a series that has ended but has no ordinary snapshot yet. An assignment does not say how
-long that series was. The number of pending timers is only an upper bound, which would discard a current standby with many later timers.
+**Open.** A new owner still repeats the rest of a series that has ended, because an assignment does not say how long
+that series was. The number of pending timers is only an upper bound, which would discard a current standby with many later timers.
 
-**Tests.** In `replay_bounds`: `an_owner_that_resumes_behind_a_series_of_timers_does_not_interrupt_it`, and the three
+**Tests.** In `replay_bounds`: `an_owner_that_resumes_behind_a_series_of_timers_does_not_interrupt_it`, and the two
 `a_standby_behind_a_series_of_timers_*`, of which the last is an expected failure.

@@ -91,18 +91,14 @@ impl Slot {
             self.snapshot;
         let point = instance.get_point();
         let input_count = stored_offset.0.saturating_sub(point.offset.0);
-        // The number of timers that remain in the instance's series is at most that of all its timers.
-        let mut timer_count = match input_count > 0 && point.timer_count > 0 {
-            true => instance.workload.get_timers().get_count() as u64,
-            false => 0,
-        };
+        let mut timer_count = 0;
         // An assignment does not name the snapshot among timers, which is near its position.
         if point < assigned_point
             && scope.network.get_wire_version(scope.port.main) >= FormatVersion::V4
         {
             let folded_count =
                 if point.offset == assigned_point.offset { point.timer_count } else { 0 };
-            timer_count += u64::from(assigned_point.timer_count - folded_count);
+            timer_count = u64::from(assigned_point.timer_count - folded_count);
         }
         let replay_ns = (input_count + timer_count).saturating_mul(input_ns);
         if self.is_owner() && replay_ns >= LONG_REPLAY_NS + interval_ns {

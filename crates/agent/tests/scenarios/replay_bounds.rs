@@ -289,18 +289,11 @@ fn an_owner_that_resumes_behind_a_series_of_timers_does_not_interrupt_it() {
     wait_for_workload(&mut cluster, |current| current.owner == info.owner);
 }
 
-/// Freezes the standby until `condition` holds, and then kills the owner. The series waits for
-/// `delay_ms` after the freeze, in which the leader can detect it.
-fn require_fast_takeover_by_stale_standby(
-    delay_ms: u64,
-    condition: impl Fn(&WorkloadInfo) -> bool,
-) {
+/// Freezes the standby until `condition` holds, and then kills the owner.
+fn require_fast_takeover_by_stale_standby(condition: impl Fn(&WorkloadInfo) -> bool) {
     let (mut cluster, info) = start_long_timer_series();
     let (owner, standby) = (info.owner.unwrap(), info.standby.unwrap());
     cluster.get_agent(standby).is_frozen = true;
-    cluster.get_agent(owner).are_jobs_paused = true;
-    cluster.run_idle(delay_ms);
-    cluster.get_agent(owner).are_jobs_paused = false;
     wait_for_workload(&mut cluster, condition);
     cluster.get_agent(standby).is_frozen = false;
     cluster.run_idle(50);
@@ -312,16 +305,11 @@ fn require_fast_takeover_by_stale_standby(
 
 #[test]
 fn a_standby_behind_a_series_of_timers_restores_the_snapshot_among_them() {
-    require_fast_takeover_by_stale_standby(0, |info| info.position.timer_count >= 3500);
-}
-
-#[test]
-fn a_standby_behind_a_series_of_timers_restores_the_snapshot_after_them() {
-    require_fast_takeover_by_stale_standby(1500, |info| info.snapshot_offset.0 >= 2);
+    require_fast_takeover_by_stale_standby(|info| info.position.timer_count >= 3500);
 }
 
 #[test]
 #[should_panic(expected = "the standby repeats the series")]
-fn a_standby_behind_a_series_of_timers_skips_it_before_its_ordinary_snapshot() {
-    require_fast_takeover_by_stale_standby(0, |info| info.position.next_input_offset.0 >= 2);
+fn a_standby_behind_a_series_of_timers_skips_it_after_its_end() {
+    require_fast_takeover_by_stale_standby(|info| info.position.next_input_offset.0 >= 2);
 }
