@@ -108,15 +108,20 @@ fn conserves_transfers_and_orders_timers_under_random_faults() {
     let runs = (0..60).map(|seed| (seed, Variant::Transfers));
     let runs = runs.chain((70..90).map(|seed| (seed, Variant::UpgradedTransfers)));
     let restored_seeds = 60..70;
-    for (seed, variant) in runs.chain(restored_seeds.map(|seed| (seed, Variant::RestoredTransfers)))
-    {
+    let add_counts = |counts: &mut std::collections::BTreeMap<_, u64>, seed, variant| {
         let summary = run_variant(seed, variant)
             .unwrap_or_else(|violation| panic!("seed={seed}: {violation}"));
         summary
             .counts
             .into_iter()
             .for_each(|(name, count)| *counts.entry(name).or_default() += count);
+    };
+    for (seed, variant) in runs.chain(restored_seeds.map(|seed| (seed, Variant::RestoredTransfers)))
+    {
+        add_counts(&mut counts, seed, variant);
     }
+    // Only a few percent of the seeds skip a timer or divide a series, and each commit moves them.
+    let mut further_seeds = 90..400;
     for (name, min_count) in [
         ("delivered messages", 1000),
         ("fired timers", 1000),
@@ -126,7 +131,11 @@ fn conserves_transfers_and_orders_timers_under_random_faults() {
         ("redriven timers", 0),
         ("skipped timers", 0),
     ] {
-        assert!(counts[name] > min_count, "{name}: {}", counts[name]);
+        while counts[name] <= min_count {
+            let seed = further_seeds.next().filter(|_| min_count == 0);
+            let seed = seed.unwrap_or_else(|| panic!("{name}: {}", counts[name]));
+            add_counts(&mut counts, seed, Variant::Transfers);
+        }
     }
 }
 
