@@ -30,7 +30,7 @@ pub(crate) struct Progress {
     /// A follower that resumes answers all the heartbeats of its pause at once. Only the first
     /// response after each heartbeat causes a probe.
     awaits_heartbeat_response: bool,
-    /// Whether appends have timed out since the last acknowledgement. They can still be on a slow link.
+    /// Whether appends have timed out. They can still be on a slow link, so only a rejection repeats them.
     has_timed_out: bool,
     /// The last index of each unacknowledged append.
     inflight_indexes: VecDeque<LogIndex>,
@@ -86,6 +86,12 @@ impl Progress {
             RaftBody::AppendResponse { index, rejection_hint: Some(hint) } => {
                 self.handle_rejection(log, index, hint);
             }
+            // The later appends are still on a slow link, or the probe that follows them is rejected.
+            RaftBody::AppendResponse { index, .. }
+                if self.has_timed_out && self.matched_index < index && index < self.sent_index =>
+            {
+                (self.matched_index, self.stalled_ticks) = (index, 0);
+            }
             RaftBody::AppendResponse { index, .. }
                 if index <= last_index
                     && (index > self.matched_index
@@ -123,10 +129,11 @@ impl Progress {
     /// `tick_bytes` is what the group committed in the last tick. Without commits, the group can be
     /// waiting for this follower.
     pub fn tick(&mut self, log: &Log, tick_bytes: u64, timeouts: &Timeouts) {
+        let start_index = if self.has_timed_out { self.matched_index } else { self.sent_index };
         self.min_lag_bytes = match tick_bytes {
             0 => 0,
             _ => log
-                .count_committed_bytes_after(self.sent_index)
+                .count_committed_bytes_after(start_index)
                 .saturating_sub(tick_bytes.max(MAX_APPEND_BYTES)),
         };
         self.silent_ticks = self.silent_ticks.saturating_add(1);
@@ -136,7 +143,7 @@ impl Progress {
         }
         if self.stalled_ticks > timeouts.retransmission_ticks {
             self.has_timed_out = true;
-            self.restart_probing();
+            self.probe_after(self.sent_index);
         }
     }
 

@@ -97,3 +97,47 @@ fn an_entry_on_a_slow_link_is_sent_once_and_keeps_its_leader() {
     assert!(leader.is_leader());
     assert_eq!(leader.get_commit_index(), leader.get_log().get_last_position().index);
 }
+
+#[test]
+fn a_late_acknowledgement_repeats_no_queued_append() {
+    const ENTRY_COUNT: usize = 8;
+    for is_rest_lost in [false, true] {
+        let mut group = Group::new(3, 3);
+        group.update_raft(0, |raft| raft.campaign());
+        group.deliver_all(&[0, 1, 2]);
+        commit_entry(&mut group, &[0, 1]);
+        let first_messages = group.links.remove(&(0, 2)).unwrap();
+        (1..ENTRY_COUNT).for_each(|_| commit_entry(&mut group, &[0, 1]));
+        (0..20).for_each(|_| group.run_tick(&[0, 1]));
+        group.deliver_messages((0, 2), first_messages);
+        group.deliver_link((2, 0));
+        assert_eq!(count_entry_bytes(&group.links[&(0, 2)]), (ENTRY_COUNT - 1) * 100_000);
+        if is_rest_lost {
+            group.links.remove(&(0, 2));
+        }
+        (0..2).for_each(|_| group.run_tick(&[0, 1, 2]));
+        let [leader, follower] =
+            [0, 2].map(|index| group.get_raft(index).get_log().get_last_position());
+        assert_eq!(follower, leader, "is_rest_lost={is_rest_lost}");
+    }
+}
+
+/// Known issue: the groups of a lane share a link, so their entries wait behind these appends.
+#[test]
+#[should_panic(expected = "delays the link's other groups")]
+fn a_burst_occupies_a_slow_link_for_at_most_a_second() {
+    const BYTES_PER_SECOND: usize = 50_000_000 / 8;
+    let mut group = Group::new(3, 3);
+    group.update_raft(0, |raft| raft.campaign());
+    group.deliver_all(&[0, 1, 2]);
+    for _ in 0..150 {
+        group.update_raft(0, |raft| {
+            _ = raft.propose_entry(EntryKind::Command, vec![0; 200_000].into())
+        });
+    }
+    let queued_bytes = count_entry_bytes(&group.links[&(0, 1)]);
+    assert!(
+        queued_bytes <= BYTES_PER_SECOND,
+        "a queue of {queued_bytes} bytes delays the link's other groups"
+    );
+}
