@@ -104,6 +104,11 @@ pub trait Consensus {
     /// Returns whether a majority of the voters respond and are not stopping.
     fn has_stable_majority(&self) -> bool;
 
+    /// Returns whether `node` is this node, or its heartbeats arrive.
+    fn is_node_reachable(&self, _node: NodeId) -> bool {
+        true
+    }
+
     /// Returns a node whose disk is too full for new inputs, if that prevents a majority.
     fn find_full_disk(&self) -> Option<NodeId>;
 

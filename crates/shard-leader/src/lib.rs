@@ -242,7 +242,8 @@ impl Service for Shard {
     }
 
     fn poll(&mut self, context: &mut Context<'_>) -> Option<MonotonicTime> {
-        self.leader.as_mut()?.poll(context, &self.state, &mut self.store, &mut self.last_barrier_id)
+        let Some(leader) = &mut self.leader else { return self.forwarder.poll(context) };
+        leader.poll(context, &self.state, &mut self.store, &mut self.last_barrier_id)
     }
 
     fn poll_background(&mut self, context: &mut Context<'_>) -> Option<MonotonicTime> {

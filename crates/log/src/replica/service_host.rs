@@ -113,6 +113,10 @@ impl Consensus for ConsensusView<'_> {
         nodes.count() >= membership.get_majority_count()
     }
 
+    fn is_node_reachable(&self, node: NodeId) -> bool {
+        !self.peers.is_silent(node) && self.peers.get_health(node).is_some()
+    }
+
     fn find_full_disk(&self) -> Option<NodeId> {
         self.find_node_without_space(|health| health.is_disk_full)
     }

@@ -16,6 +16,7 @@ pub struct Peer {
     pub connection: ConnectionId,
     /// The time of the last response, or of the connection attempt.
     active_at: MonotonicTime,
+    has_responded: bool,
 }
 
 #[derive(Default)]
@@ -38,7 +39,8 @@ impl LeaderConnections {
             return Some(*peer);
         }
         let connection = context.network.connect(&map.get_target(node, lane)?);
-        let peer = Peer { node, connection, active_at: context.now.monotonic };
+        let peer =
+            Peer { node, connection, active_at: context.now.monotonic, has_responded: false };
         self.peers.insert((node, lane), peer);
         Some(peer)
     }
@@ -76,15 +78,18 @@ impl LeaderConnections {
     /// Returns whether `connection` is one of these.
     pub fn record_response(&mut self, now: MonotonicTime, connection: ConnectionId) -> bool {
         let peer = self.peers.values_mut().find(|peer| peer.connection == connection);
-        peer.map(|peer| peer.active_at = now).is_some()
+        peer.map(|peer| (peer.active_at, peer.has_responded) = (now, true)).is_some()
     }
 
     pub fn has_responded_after(&self, connection: ConnectionId, time: MonotonicTime) -> bool {
         self.peers.values().any(|peer| peer.connection == connection && peer.active_at > time)
     }
 
-    pub fn remove_connection(&mut self, connection: ConnectionId) {
-        self.peers.retain(|_, peer| peer.connection != connection);
+    /// Returns the node of `connection` if it has ever responded.
+    pub fn remove_connection(&mut self, connection: ConnectionId) -> Option<NodeId> {
+        let (_, peer) =
+            self.peers.extract_if(.., |_, peer| peer.connection == connection).next()?;
+        peer.has_responded.then_some(peer.node)
     }
 
     pub fn close(self, context: &mut Context<'_>) {

@@ -13,7 +13,7 @@ use tailfold_protocol::{
 };
 use tailfold_service::{Context, Requester, Session};
 
-use super::MAX_DELIVERY_TIMEOUT;
+use super::{MAX_DELIVERY_TIMEOUT, MIN_DELIVERY_TIMEOUT, REACHABLE_TIMEOUT_FACTOR};
 
 #[derive(Default)]
 pub struct Forwarder {
@@ -47,12 +47,23 @@ impl Forwarder {
         Ok(())
     }
 
-    /// Replaces a connection that is to a former leader, or on which a response is overdue.
+    /// Fails the deliveries that wait for a former leader, because their senders see only this node.
+    pub fn poll(&mut self, context: &mut Context<'_>) -> Option<MonotonicTime> {
+        let (now, (leader, _)) = (context.now.monotonic, self.upstream?);
+        let (_, started_at) = *self.pending.values().next()?;
+        let is_replaced = context.consensus.get_leader() != Some(leader);
+        if (is_replaced && now >= started_at + MIN_DELIVERY_TIMEOUT)
+            || now >= started_at + MAX_DELIVERY_TIMEOUT * REACHABLE_TIMEOUT_FACTOR
+        {
+            self.close_connection(context);
+        }
+        Some(now + MIN_DELIVERY_TIMEOUT / 4)
+    }
+
+    /// Replaces a connection that is to a former leader.
     fn connect_to_leader(&mut self, context: &mut Context<'_>) -> Option<ConnectionId> {
         let leader = context.consensus.get_leader().filter(|leader| *leader != context.node)?;
-        let is_overdue = (self.pending.values().next())
-            .is_some_and(|(_, start)| context.now.monotonic >= *start + MAX_DELIVERY_TIMEOUT);
-        if is_overdue || self.upstream.is_some_and(|(node, _)| node != leader) {
+        if self.upstream.is_some_and(|(node, _)| node != leader) {
             self.close_connection(context);
         }
         if self.upstream.is_none() {

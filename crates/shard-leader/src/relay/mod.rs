@@ -3,7 +3,10 @@
 //! A channel has one delivery in flight, which starts after its last receipt. A delivery therefore
 //! never skips a message, whichever earlier ones were lost, repeated or sent by another leader.
 //!
-//! A receipt that precedes an earlier one shows that an override has rewound the receiver. The channel
+//! A delivery to a reachable node waits for its response, because a copy would only lengthen the queues.
+//! After a failure, a channel finds the receiving leader with small or empty deliveries.
+//!
+//! A receipt that precedes an earlier one shows that the receiver was rewound. The channel
 //! then continues from it, with the delivered messages that the shard has kept. A receipt from before the
 //! receiver's last override in the cluster map is of the abandoned majority, and counts as a failure.
 
@@ -12,10 +15,13 @@ mod forwarder;
 mod receivers;
 mod status;
 
-use std::{collections::BTreeMap, time::Duration};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    time::Duration,
+};
 
 use tailfold_protocol::{
-    AppId, ConnectionId, Error, GroupId, MonotonicTime, RequestId, Timestamp,
+    AppId, ConnectionId, Error, GroupId, MonotonicTime, NodeId, RequestId, Timestamp,
     message::{Message, Request, Response},
     relay::MessageId,
     shard::{ShardRequest, ShardResponse},
@@ -34,11 +40,19 @@ use crate::proposals::Proposals;
 
 /// A delivery ends with the message that reaches this size.
 const DELIVERY_BYTES: usize = 128 << 10;
-/// Doubles with each consecutive timeout of a channel, so that a slow link makes progress.
+/// The channels that have messages divide this among their deliveries.
+const WINDOW_BYTES: usize = 512 << 10;
+/// The least part of the window, and the limit of a delivery while the receiving leader is unknown.
+const SMALL_DELIVERY_BYTES: usize = 4 << 10;
+/// For a node whose heartbeats have stopped. Doubles with each consecutive timeout of a channel.
 const MIN_DELIVERY_TIMEOUT: Duration = Duration::from_millis(400);
 const MAX_TIMEOUT_DOUBLING_COUNT: u32 = 3;
 const MAX_DELIVERY_TIMEOUT: Duration =
     MIN_DELIVERY_TIMEOUT.saturating_mul(1 << MAX_TIMEOUT_DOUBLING_COUNT);
+/// Multiplies the timeout for a node whose heartbeats arrive, of which one lane can still be blocked.
+const REACHABLE_TIMEOUT_FACTOR: u32 = 16;
+/// Every channel requests a receipt at this interval, for a rewind that closed no connection.
+const REWIND_CHECK_INTERVAL: Duration = Duration::from_secs(10 * 60);
 /// Grows by this much with each consecutive failure of a channel.
 const RETRY_DELAY: Duration = Duration::from_millis(5);
 const MAX_RETRY_DELAY: Duration = Duration::from_millis(250);
@@ -49,6 +63,10 @@ struct Attempt {
     channel: OutboundChannel,
     peer: Peer,
     started_at: MonotonicTime,
+    /// `started_at`, or the last response to a request that precedes this one on its connection.
+    advanced_at: MonotonicTime,
+    timeout: Duration,
+    /// When the node's reachability is checked next.
     deadline: MonotonicTime,
 }
 
@@ -57,6 +75,8 @@ struct ChannelProgress {
     /// The last message that has a receipt, committed or not.
     delivered_id: MessageId,
     is_in_flight: bool,
+    /// Whether the last attempt got a receipt.
+    is_leader_known: bool,
     /// When the last delivery that got a receipt was sent.
     confirmed_at: Option<MonotonicTime>,
     retry_at: MonotonicTime,
@@ -93,7 +113,10 @@ pub struct Relay {
     /// The rewinds in the cluster map of this version.
     map_version: u64,
     recoveries: BTreeMap<GroupId, Timestamp>,
-    /// The channels whose receiver can have lost delivered messages, and when the map showed that.
+    /// The nodes whose working connection has closed since the last poll.
+    disconnected_nodes: BTreeSet<NodeId>,
+    next_rewind_check_at: MonotonicTime,
+    /// The channels whose receiver can have lost delivered messages, and since when.
     rewound_channels: BTreeMap<OutboundChannel, MonotonicTime>,
 }
 
@@ -131,15 +154,32 @@ impl Relay {
         )
     }
 
-    /// Makes each channel to a rewound shard request a receipt, also if it has no new message.
+    /// Makes each channel to a shard that can be rewound request a receipt, also if it has no new message.
+    /// The map shows only overrides. A fork follows a restart, which closes connections. A new leader
+    /// has seen neither, so it checks every channel.
     fn detect_rewinds(&mut self, context: &Context<'_>, state: &ShardState) {
         let (map, now) = (context.cluster_map, context.now.monotonic);
-        if std::mem::replace(&mut self.map_version, map.version) == map.version {
+        let is_check_due = now >= self.next_rewind_check_at;
+        let nodes = std::mem::take(&mut self.disconnected_nodes);
+        if std::mem::replace(&mut self.map_version, map.version) == map.version
+            && !is_check_due
+            && nodes.is_empty()
+        {
             return;
+        }
+        if is_check_due {
+            self.next_rewind_check_at = now + REWIND_CHECK_INTERVAL;
         }
         let previous = std::mem::replace(&mut self.recoveries, map.recoveries.clone());
         for key in state.channels.delivered.sent.list_keys().chain(self.channels.keys().copied()) {
-            if map.recoveries.get(&key.target) != previous.get(&key.target) {
+            let has_disconnected_replica =
+                (map.get_placement(key.target)).is_some_and(|placement| {
+                    placement.replicas.iter().any(|node| nodes.contains(node))
+                });
+            if map.recoveries.get(&key.target) != previous.get(&key.target)
+                || (map.active_version >= FormatVersion::V4
+                    && (is_check_due || has_disconnected_replica))
+            {
                 self.rewound_channels.insert(key, now);
                 self.next_scan_at = Some(now);
             }
@@ -155,11 +195,13 @@ impl Relay {
         let (now, mut retry_at) = (context.now.monotonic, None);
         let mut due_times = BTreeMap::from_iter(self.receivers.list_probes());
         self.deliverable_counts.clear();
+        let mut busy_channel_count = 0;
         for (destination, channel) in state.channels.outbox.list_channels() {
             let &Destination::Channel(key) = destination else { continue };
             let progress =
                 self.channels.entry(key).or_insert_with(|| ChannelProgress::new(state, key));
             if progress.last_error.is_none() {
+                busy_channel_count += 1;
                 *self.deliverable_counts.entry(key.sender).or_default() += channel.message_count;
             }
             if !progress.is_in_flight && channel.last_id > progress.delivered_id {
@@ -177,6 +219,8 @@ impl Relay {
                 || progress.confirmed_at < Some(*detected_at)
         });
         due_times.extend(self.rewound_channels.keys().map(|key| (*key, now)));
+        let share_bytes =
+            (WINDOW_BYTES / busy_channel_count.max(1)).clamp(SMALL_DELIVERY_BYTES, DELIVERY_BYTES);
         for (key, due_at) in due_times {
             let progress = self.channels.entry(key).or_default();
             let due_at = due_at.max(progress.retry_at);
@@ -188,11 +232,15 @@ impl Relay {
                 progress.is_in_flight = true;
                 self.last_request_id = self.last_request_id + 1;
                 report_lost_messages(context, state, key, progress.delivered_id);
-                let delivery = state.build_delivery(
-                    (context.group, key),
-                    progress.delivered_id,
-                    DELIVERY_BYTES,
-                );
+                let is_probe = !progress.is_leader_known
+                    && context.cluster_map.active_version >= FormatVersion::V4;
+                let size_bytes = if is_probe { SMALL_DELIVERY_BYTES } else { share_bytes };
+                let mut delivery =
+                    state.build_delivery((context.group, key), progress.delivered_id, size_bytes);
+                if is_probe && delivery.messages.get_size_bytes() >= SMALL_DELIVERY_BYTES {
+                    (delivery.messages, delivery.last_id) =
+                        (Default::default(), progress.delivered_id);
+                }
                 let request = match self.connections.needs_forwarding(context, key.target) {
                     true => Request::ForwardMessages(delivery),
                     false => Request::Shard(ShardRequest::DeliverMessages(delivery)),
@@ -205,7 +253,14 @@ impl Relay {
                     * (1 << progress.timeout_count.min(MAX_TIMEOUT_DOUBLING_COUNT));
                 self.attempts.insert(
                     id,
-                    Attempt { channel: key, peer, started_at: now, deadline: now + timeout },
+                    Attempt {
+                        channel: key,
+                        peer,
+                        started_at: now,
+                        advanced_at: now,
+                        timeout,
+                        deadline: now + timeout,
+                    },
                 );
             } else {
                 retry_at = select_earliest(retry_at, Some(due_at.max(now + RETRY_DELAY)));
@@ -216,8 +271,16 @@ impl Relay {
 
     fn expire_attempts(&mut self, context: &mut Context<'_>) {
         let now = context.now.monotonic;
-        let expired: Vec<_> =
-            self.attempts.extract_if(.., |_, attempt| attempt.deadline <= now).collect();
+        let is_expired = |_: &RequestId, attempt: &mut Attempt| {
+            if now < attempt.deadline {
+                return false;
+            }
+            attempt.deadline = now + MIN_DELIVERY_TIMEOUT;
+            let is_reachable = context.consensus.is_node_reachable(attempt.peer.node);
+            let factor = if is_reachable { REACHABLE_TIMEOUT_FACTOR } else { 1 };
+            now >= attempt.advanced_at + attempt.timeout * factor
+        };
+        let expired: Vec<_> = self.attempts.extract_if(.., is_expired).collect();
         for (_, attempt) in expired {
             let Peer { node, connection, .. } = attempt.peer;
             self.channels.entry(attempt.channel).or_default().timeout_count += 1;
@@ -240,6 +303,7 @@ impl Relay {
         progress.retry_at = now + MAX_RETRY_DELAY.min(RETRY_DELAY * progress.failure_count);
         progress.failure_count = progress.failure_count.saturating_add(1);
         (progress.is_in_flight, progress.last_error) = (false, Some(error));
+        progress.is_leader_known = false;
         self.next_scan_at = Some(now);
     }
 
@@ -254,6 +318,9 @@ impl Relay {
         if !self.connections.record_response(now, connection) {
             return;
         }
+        (self.attempts.range_mut(id..).map(|(_, attempt)| attempt))
+            .filter(|attempt| attempt.peer.connection == connection)
+            .for_each(|attempt| attempt.advanced_at = now);
         let Some(attempt) = self.attempts.remove(&id) else { return };
         let receipt = match result {
             Ok(Response::Shard(ShardResponse::Delivered(receipt))) => receipt,
@@ -307,10 +374,11 @@ impl Relay {
         if let Some(refusal) = receipt.refusal {
             self.record_failure(now, &attempt, refusal.into());
         }
+        self.channels.entry(attempt.channel).or_default().is_leader_known = true;
     }
 
     pub fn handle_disconnection(&mut self, context: &Context<'_>, connection: ConnectionId) {
-        self.connections.remove_connection(connection);
+        self.disconnected_nodes.extend(self.connections.remove_connection(connection));
         let failed: Vec<_> = self
             .attempts
             .extract_if(.., |_, attempt| attempt.peer.connection == connection)
