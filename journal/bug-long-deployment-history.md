@@ -22,7 +22,7 @@ The other application then still waited 29 to 41 s on three cores. The CPU time 
 
 **What remains.** The boundaries themselves: about 64 bytes for each workload and deployment, which no budget counts and no
 trim removes. A log node still peaks at 1.6 GiB, and takes seconds to create them. Counting them would free nothing, because they are
-never removed. To store a run of them as a range changes what agents, audits and exports read, and was not attempted.
+never removed: the budget of the tables refuses new workloads, but no input of an existing one. To store a run of them as a range changes what agents, audits and exports read, and was not attempted.
 `the_memory_of_a_woken_workload_is_accounted` is the expected failure.
 
 **Tests.** `workloads_whose_failed_migrations_exceed_a_frame_are_listed`, `workloads_that_wait_for_many_modules_yield_the_event_loop`,

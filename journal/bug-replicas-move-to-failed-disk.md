@@ -11,13 +11,17 @@ node for good: `drain` never returned, or the shard stayed at two live voters be
 `has_damage`, which the protocol already has. After `dead_node_timeout` of that, the controller redirects the moves to it, and selects it only for a repair
 that no healthy node can take, because the flag also covers one damaged file. Such moves do not count against the limit of the other repairs.
 
+A lane's status has `has_failed_data_disk` since format version 4, and `status` names the node. It is set for such a map, and for a checkpoint that has
+waited for 15 s, because a busy node's map may never change. The 5 s after which a leader hands over would fail `status --check` on a merely busy disk.
+
 The failure of the replica's creation was rejected as the signal: it ends with the redirection, so the balancer would select the node again, and the
 controller hears only the metadata lane.
 
 **Cost.** A move to a disk that has just failed waits for 5 s and `dead_node_timeout`. A slow data disk can redirect a copy that would have finished.
 
-**What remains.** `status` does not report the disk, because `LaneStatus` has no field for it; that was not tried. The node logs the error. A disk that stores the map but
+**What remains.** Nothing probes the disk, so an idle node notices the failure only at its next checkpoint or change of the map. A disk that stores the map but
 no replica is not detected, and the voters on a failed disk stay there until an operator drains or stops the node.
 
 **Tests.** `a_drain_moves_no_replica_to_a_spare_whose_data_disk_has_failed`, `redirects_the_moves_to_a_damaged_node_and_leaves_it_its_votes` and
-`repairs_on_a_damaged_node_only_without_a_healthy_spare`. The expected failure is `wrong-status-omits-failed-data-disk`.
+`repairs_on_a_damaged_node_only_without_a_healthy_spare`. For `status`: `a_node_reports_that_it_cannot_store_the_cluster_map`,
+`a_node_reports_a_store_that_completes_no_checkpoint_until_it_works_again` and `reports_a_failed_data_disk`.

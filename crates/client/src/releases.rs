@@ -3,8 +3,9 @@
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
+use futures_util::future::join_all;
 use tailfold_protocol::{
-    AppId, DeploymentId, Digest, Error, GroupId,
+    AppId, DeploymentId, Digest, Error, GroupId, Role,
     deployment::{Deployment, GuestLimits},
     limits::MAX_MODULE_BYTES,
     metadata::Change,
@@ -18,6 +19,11 @@ use crate::{
 };
 
 const POLL_INTERVAL: Duration = Duration::from_millis(10);
+/// A lane with a shorter send queue transfers no module.
+const MIN_TRANSFER_BYTES: u64 = 64 << 10;
+/// The queues grow when shards fetch a module and when they replicate it. Other traffic makes them
+/// grow without end.
+const MAX_QUEUE_GROWTH_COUNT: u32 = 8;
 
 /// The settings of a promotion or a rollback.
 #[derive(Clone, Debug, Default)]
@@ -240,8 +246,19 @@ impl Client {
         let subject = format!("deployment {id} of {app_name:?}");
         let after = Some(DeploymentId(id.0.saturating_sub(1)));
         let request = ShardRequest::ListDeployments { app, after };
-        let shards = self.shared.layout.list_shards().collect();
-        self.wait_for_shards(&subject, shards, request, find_deployment).await
+        let shards = Vec::from_iter(self.shared.layout.list_shards());
+        let wait =
+            || self.wait_for_shards(&subject, shards.clone(), request.clone(), find_deployment);
+        repeat_while_transferring(wait, || self.measure_transfers()).await
+    }
+
+    /// Returns the bytes of large transfers that the log nodes have yet to send to each other.
+    async fn measure_transfers(&self) -> u64 {
+        let (client, map) = (self.with_status_timeout(), self.get_cluster_map());
+        let responses =
+            map.list_nodes(Role::Log).map(|(node, _)| client.fetch_log_node_status(node));
+        let lanes = join_all(responses).await.into_iter().flatten().flat_map(|status| status.lanes);
+        lanes.map(|lane| lane.queued_bytes).filter(|bytes| *bytes >= MIN_TRANSFER_BYTES).sum()
     }
 
     /// Repeats `request` until `find_change` has a result for each of `shards`, and returns
@@ -269,6 +286,31 @@ impl Client {
                  have yet: {error}"
             ))
         })
+    }
+}
+
+/// Repeats a failed `wait` while the result of `measure_transfers` changes and is not 0.
+/// That a shard answers is no progress, because one with a full disk answers and never installs a module.
+async fn repeat_while_transferring<T, W, M>(
+    wait: impl Fn() -> W,
+    measure_transfers: impl Fn() -> M,
+) -> Result<T, Error>
+where
+    W: Future<Output = Result<T, Error>>,
+    M: Future<Output = u64>,
+{
+    let (mut previous_bytes, mut growth_count) = (0, 0);
+    loop {
+        let error = match wait().await {
+            Ok(result) => return Ok(result),
+            Err(error) => error,
+        };
+        let queued_bytes = measure_transfers().await;
+        growth_count += u32::from(queued_bytes > previous_bytes);
+        if [0, previous_bytes].contains(&queued_bytes) || growth_count > MAX_QUEUE_GROWTH_COUNT {
+            return Err(error);
+        }
+        previous_bytes = queued_bytes;
     }
 }
 
@@ -304,28 +346,50 @@ async fn poll_shards<T, F: Future<Output = Result<Option<T>, Error>>>(
 
 #[cfg(test)]
 mod tests {
+    use std::future::ready;
+
     use super::*;
 
     const TIMEOUT: Duration = Duration::from_millis(100);
 
-    /// Shard N has the change after N times `interval`.
-    fn wait_for_installation(interval: Duration) -> Result<(), Error> {
+    /// Shard N has the change after N times `interval`. `measure_transfers` takes the elapsed time.
+    fn wait_for_installation(
+        interval: Duration,
+        measure_transfers: impl Fn(Duration) -> u64,
+    ) -> Result<(), Error> {
         let start = Instant::now();
-        let poll_shard = |GroupId(index)| {
-            std::future::ready(Ok((start.elapsed() >= index * interval).then_some(())))
-        };
-        crate::block_on(poll_shards((1..=8).map(GroupId).collect(), TIMEOUT, poll_shard))
+        let poll_shard =
+            |GroupId(index)| ready(Ok((start.elapsed() >= index * interval).then_some(())));
+        let wait = || poll_shards((1..=8).map(GroupId).collect(), TIMEOUT, poll_shard);
+        crate::block_on(repeat_while_transferring(wait, || {
+            ready(measure_transfers(start.elapsed()))
+        }))
     }
 
     #[test]
     fn waits_while_further_shards_install_a_change() {
-        assert_eq!(wait_for_installation(TIMEOUT / 2), Ok(()));
+        assert_eq!(wait_for_installation(TIMEOUT / 2, |_| 0), Ok(()));
     }
 
-    /// A known issue: a shard does not report how much of a module it has transferred.
     #[test]
-    #[should_panic(expected = "pending_shards")]
     fn waits_for_a_transfer_that_outlasts_the_timeout() {
-        wait_for_installation(TIMEOUT * 100).unwrap();
+        let measure_transfers = |elapsed: Duration| u64::MAX - elapsed.as_micros() as u64;
+        assert_eq!(wait_for_installation(TIMEOUT * 5, measure_transfers), Ok(()));
+    }
+
+    #[test]
+    fn fails_without_a_transfer_or_with_a_stalled_one() {
+        for queued_bytes in [0, 1 << 20] {
+            let result = wait_for_installation(Duration::from_hours(1), |_| queued_bytes);
+            assert!(matches!(result, Err(Error::Unavailable(_))), "queued_bytes={queued_bytes}");
+        }
+    }
+
+    #[test]
+    fn fails_if_other_traffic_keeps_changing_the_queues() {
+        let call_count = std::cell::Cell::new(0);
+        let measure_transfers = |_| (1 + call_count.replace(call_count.get() + 1) % 2) << 20;
+        let result = wait_for_installation(Duration::from_hours(1), measure_transfers);
+        assert!(matches!(result, Err(Error::Unavailable(_))), "{result:?}");
     }
 }

@@ -121,7 +121,7 @@ impl Node {
     }
 
     fn get_shard_status(&mut self) -> ReplicaStatus {
-        self.lanes[0].build_lane_status().replicas.remove(0)
+        self.lanes[0].build_lane_status(&RecordingNetwork::default()).replicas.remove(0)
     }
 
     /// Sends `messages` to the shard lane on a new connection.
@@ -214,7 +214,7 @@ fn assert_only_the_shard_stops(disk: &MemoryFileSystem, subject: &str) {
     let result =
         node.send_request(AUDITOR_TOKEN, GroupId(0), Request::Shard(ShardRequest::GetStatus));
     assert!(matches!(result, Err(Error::NotLeader { .. })), "{result:?}");
-    let metadata = node.lanes[1].build_lane_status().replicas.remove(0);
+    let metadata = node.lanes[1].build_lane_status(&RecordingNetwork::default()).replicas.remove(0);
     assert_eq!((metadata.leader, metadata.decode_failure), (Some(NODE), None));
 }
 

@@ -391,6 +391,12 @@ pub struct LaneStatus {
     /// The peers that this lane finds slow.
     #[serde(default, with = "since_v2")]
     pub degradations: Vec<crate::delay::Degradation>,
+    /// Whether the data disk has space, but completes no write of the cluster map or of a checkpoint.
+    #[serde(default, with = "crate::version::since_v4")]
+    pub has_failed_data_disk: bool,
+    /// The bytes that wait to be sent to other log nodes.
+    #[serde(default, with = "crate::version::since_v4")]
+    pub queued_bytes: u64,
 }
 
 /// One replica's view of its group, which can be out of date.

@@ -325,7 +325,15 @@ fn diagnose_log_node(status: &ClusterStatus, node: NodeId) -> Vec<Problem> {
             "Restart it. If its machine is gone, follow \"Dead node\" in docs/operations.md.";
         return vec![Problem::new(format!("{node} does not answer."), action)];
     };
-    let mut problems = Vec::from_iter(diagnose_stalled_voter(status, node));
+    let mut problems = Vec::new();
+    if answer.lanes.iter().any(|lane| lane.has_failed_data_disk) {
+        problems.push(Problem::new(
+            format!("{node} cannot write to its data disk, which fails or hangs."),
+            "Check the disk of its data directory. If it has failed, stop the node and follow \"Dead node\" in \
+             docs/operations.md.",
+        ));
+    }
+    problems.extend(diagnose_stalled_voter(status, node));
     let available_bytes = answer.lanes.iter().map(|lane| lane.available_disk_bytes).min();
     if let Some(available_bytes) = available_bytes.filter(|bytes| *bytes < LOW_DISK_BYTES) {
         problems.push(Problem::new(
@@ -451,6 +459,8 @@ mod tests {
             let lanes = vec![LaneStatus {
                 degradations: Vec::new(),
                 available_disk_bytes: u64::MAX,
+                has_failed_data_disk: false,
+                queued_bytes: 0,
                 replicas: vec![replica],
                 versions: Default::default(),
             }];
@@ -469,6 +479,17 @@ mod tests {
         node.lanes[0].replicas[0].source_error = Some("no credentials".into());
         let cause = crate::backup::diagnose_source(&status).unwrap().cause;
         assert!(cause.starts_with("log-1 ") && cause.contains("no credentials"), "{cause}");
+    }
+
+    #[test]
+    fn reports_a_failed_data_disk() {
+        let mut status = build_status(&[(0, &[0, 1][..]); 2], 2);
+        let node = status.log_nodes.values_mut().next_back().unwrap().as_mut().unwrap();
+        node.lanes[0].has_failed_data_disk = true;
+        let [problem] = &diagnose_cluster(&status, Timestamp(0))[..] else {
+            panic!("expected exactly one problem");
+        };
+        assert!(problem.cause.starts_with("log-1 ") && problem.cause.contains("data disk"));
     }
 
     #[test]

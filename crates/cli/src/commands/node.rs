@@ -350,6 +350,8 @@ mod tests {
             let lanes = vec![LaneStatus {
                 degradations: Vec::new(),
                 available_disk_bytes: 0,
+                has_failed_data_disk: false,
+                queued_bytes: 0,
                 replicas: vec![replica],
                 versions: Default::default(),
             }];

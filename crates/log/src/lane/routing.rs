@@ -275,7 +275,7 @@ impl Lane {
                     Action::Describe,
                     Scope::Cluster,
                 );
-                authorization.map(|()| Response::LaneStatus(self.build_lane_status()))
+                authorization.map(|()| Response::LaneStatus(self.build_lane_status(network)))
             }
             Request::ForceConfirm => {
                 let replica = self.find_replica_to_override(session, group);
@@ -355,8 +355,14 @@ impl Lane {
     }
 
     /// Describes this lane's replicas without consulting any peer.
-    pub fn build_lane_status(&mut self) -> LaneStatus {
+    pub fn build_lane_status(&mut self, network: &dyn Network) -> LaneStatus {
+        let connections =
+            self.state.peers.list_links().chain(self.state.sessions.list_log_node_connections());
         LaneStatus {
+            queued_bytes: connections.map(|id| network.get_queued_bytes(id) as u64).sum(),
+            has_failed_data_disk: self.has_failed_data_disk()
+                || (self.replicas.values().any(Replica::has_stalled_store)
+                    && !self.state.info.node.is_disk_full()),
             degradations: self.state.peers.monitor.list_degradations(),
             versions: self.versions.build_status(),
             available_disk_bytes: self.state.info.node.get_available_bytes(),

@@ -192,6 +192,10 @@ impl Peers {
         is_adopted
     }
 
+    pub fn list_links(&self) -> impl Iterator<Item = ConnectionId> {
+        self.peers.values().filter_map(|peer| peer.link)
+    }
+
     /// Returns the peer whose link `connection` was, if any.
     pub fn handle_disconnection(&mut self, connection: ConnectionId) -> Option<NodeId> {
         let (node, peer) = self.peers.iter_mut().find(|(_, peer)| peer.link == Some(connection))?;

@@ -55,6 +55,11 @@ impl Sessions {
         Some(self.connections.get(&connection)?.session)
     }
 
+    pub fn list_log_node_connections(&self) -> impl Iterator<Item = ConnectionId> {
+        let sessions = self.connections.values().map(|entry| entry.session);
+        sessions.filter(|session| session.peer.role == Role::Log).map(|session| session.connection)
+    }
+
     pub fn get_owner(&self, connection: ConnectionId) -> Option<GroupId> {
         self.connections.get(&connection)?.owner
     }

@@ -9,6 +9,14 @@ const FLUSH_TIMEOUT_TICKS: u64 = 2 * TICKS_PER_SECOND;
 /// A store has failed once it has been impaired for this long. By then a peer has usually supplied a
 /// damaged file, and followers that share the cause have reported it.
 const FAILURE_TICKS: u64 = 3 * TICKS_PER_SECOND;
+/// `status` blames the disk once a checkpoint has waited this long, which a merely busy disk avoids.
+const STALL_TICKS: u64 = 15 * TICKS_PER_SECOND;
+
+impl super::Replica {
+    pub fn has_stalled_store(&self) -> bool {
+        self.store_health.flush_wait_ticks >= STALL_TICKS
+    }
+}
 
 #[derive(Default)]
 pub struct StoreHealth {

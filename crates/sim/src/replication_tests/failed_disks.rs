@@ -99,3 +99,36 @@ fn a_drain_moves_no_replica_to_a_spare_whose_data_disk_has_failed() {
         });
     }
 }
+
+#[test]
+fn a_node_reports_a_store_that_completes_no_checkpoint_until_it_works_again() {
+    run_scenario(3, 3, |simulation, nodes| {
+        simulation.disable_log_tails(nodes)?;
+        fail_store(simulation, nodes[1], EIO);
+        simulation.require_append_latency(20 * SECOND, 8_000)?;
+        simulation.run_for(10 * SECOND)?;
+        assert!(simulation.fetch_lane_status(nodes[1])?.has_failed_data_disk);
+        assert!(!simulation.fetch_lane_status(nodes[2])?.has_failed_data_disk);
+        simulation.world.get_host(nodes[1]).disk.resume();
+        simulation.run_for(10 * SECOND)?;
+        assert!(!simulation.fetch_lane_status(nodes[1])?.has_failed_data_disk);
+        simulation.require_convergence()
+    });
+}
+
+#[test]
+fn a_node_reports_that_it_cannot_store_the_cluster_map() {
+    run_scenario(3, 3, |simulation, nodes| {
+        fail_cluster_map(simulation, nodes[1]);
+        simulation.deploy_transfers_as("new")?;
+        simulation.run_for(7 * SECOND)?;
+        for &node in nodes {
+            let response =
+                simulation.send_to_replica(GroupId::METADATA, node, Request::GetLaneStatus)?;
+            let Ok(Response::LaneStatus(status)) = response else { panic!("{response:?}") };
+            assert_eq!(status.has_failed_data_disk, node == nodes[1], "{node}");
+        }
+        simulation.world.get_host(nodes[1]).disk.resume();
+        simulation.require_convergence()
+    });
+}
