@@ -21,6 +21,7 @@ controller hears only the metadata lane.
 
 **What remains.** Nothing probes the disk, so an idle node notices the failure only at its next checkpoint or change of the map. A disk that stores the map but
 no replica is not detected, and the voters on a failed disk stay there until an operator drains or stops the node.
+The expected failures are `an_idle_node_reports_a_failed_data_disk` and `a_drain_avoids_a_spare_that_stores_the_map_but_no_replica`.
 
 **Tests.** `a_drain_moves_no_replica_to_a_spare_whose_data_disk_has_failed`, `redirects_the_moves_to_a_damaged_node_and_leaves_it_its_votes` and
 `repairs_on_a_damaged_node_only_without_a_healthy_spare`. For `status`: `a_node_reports_that_it_cannot_store_the_cluster_map`,

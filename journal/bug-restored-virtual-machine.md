@@ -27,3 +27,5 @@ only while it is past the shard's last output. Two designs were traced through t
 
 **Tests.** `crates/consensus/tests/protocol/restored_memory.rs` runs both histories, compares the replicas, and has the expected
 failure. `intact_replica_reports_and_exports_what_a_restored_mark_lost` shows the loss and its report with processes.
+`a_cursor_skips_no_output_after_every_replica_is_restored_with_its_memory` is the expected failure for the cursor. It restores only the shard's
+record of its branches, so a fix that starts a branch must add that step to it.

@@ -2,6 +2,7 @@
 //!
 //! Each leadership starts a *branch* with a random id. Every rewind is followed by an election, so
 //! the outputs after it are in another branch than those that were lost, also if no node noticed.
+//! The exception is a restore of every replica with its memory.
 //!
 //! A known or possible rewind also starts an *epoch*. The store's sequences stay dense, and clients
 //! see them increased by the epoch's start time in microseconds. That exceeds every lost sequence,
@@ -423,6 +424,28 @@ mod tests {
                 }
             }
         }
+    }
+
+    /// A known issue: if every replica is restored with its memory, no election starts a branch.
+    #[test]
+    #[should_panic(expected = "the cursor skips outputs")]
+    fn a_cursor_skips_no_output_after_every_replica_is_restored_with_its_memory() {
+        let mut lineage = Lineage::default();
+        lineage.begin_branch(Timestamp(0), 0, get_range(&[]));
+        let (snapshot, snapshot_outputs) = (encode_value(&lineage), [1, 2]);
+        let position = lineage.get_position(get_range(&[1, 2, 3, 4]).tail);
+
+        let restored: Lineage = decode_value(&snapshot).unwrap();
+        let resume = |outputs: &[i64]| {
+            restored
+                .resolve_start(GroupId(0), position.clone().into(), get_range(outputs), |_| true)
+        };
+        assert!(matches!(resume(&snapshot_outputs), Err(Error::PositionLost { .. })));
+        let result = resume(&[1, 2, 5, 6, 7]);
+        assert!(
+            matches!(result, Err(Error::PositionLost { .. })),
+            "the cursor skips outputs 5 and 6: {result:?}"
+        );
     }
 
     #[test]

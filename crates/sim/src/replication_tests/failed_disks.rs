@@ -132,3 +132,42 @@ fn a_node_reports_that_it_cannot_store_the_cluster_map() {
         simulation.require_convergence()
     });
 }
+
+/// A known issue: nothing probes the data disk.
+#[test]
+#[should_panic(expected = "the idle node reports no failed data disk")]
+fn an_idle_node_reports_a_failed_data_disk() {
+    run_scenario(3, 3, |simulation, nodes| {
+        // Covers the last checkpoint before the failure, and any periodic one after it.
+        let duration = simulation.world.config.replication.seal_interval + 30 * SECOND;
+        simulation.run_for(duration)?;
+        fail_store(simulation, nodes[1], EIO);
+        simulation.run_for(duration)?;
+        let status = simulation.fetch_lane_status(nodes[1])?;
+        assert!(status.has_failed_data_disk, "the idle node reports no failed data disk");
+        simulation.world.get_host(nodes[1]).disk.resume();
+        simulation.require_convergence()
+    });
+}
+
+/// A known issue: the controller learns only of a cluster map that a node cannot store.
+#[test]
+#[should_panic(expected = "the drained node keeps its replica")]
+fn a_drain_avoids_a_spare_that_stores_the_map_but_no_replica() {
+    for spare_index in 0..2 {
+        run_scenario(5, 3, |simulation, _| {
+            let nodes = simulation.fetch_status(simulation.get_leader())?.unwrap().voters;
+            let mut spares = simulation.list_log_nodes();
+            spares.retain(|node| !nodes.contains(node));
+            let failed = spares[spare_index];
+            fail_store(simulation, failed, EIO);
+            simulation.apply_change(Change::SetDraining { node: nodes[2], is_draining: true })?;
+            simulation
+                .run_for(simulation.world.config.replication.dead_node_timeout + 60 * SECOND)?;
+            let voters = simulation.fetch_status(simulation.get_leader())?.unwrap().voters;
+            assert!(!voters.contains(&nodes[2]), "the drained node keeps its replica: {voters:?}");
+            simulation.world.get_host(failed).disk.resume();
+            simulation.require_convergence()
+        });
+    }
+}
