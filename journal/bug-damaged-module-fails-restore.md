@@ -6,5 +6,5 @@
 With one in the segment of the administration log, `init` succeeds, and the log nodes exit and name the object.
 
 **Why it stays.** Both are reported, and nothing is restored wrongly. A superseded module is needed: a restore has the whole audit horizon, whose replay runs
-that module, and a rollback deploys it again. While the cluster runs, the scrub uploads such a file again. The error of `init` names a temporary file instead of
-the object, which was not changed.
+that module, and a rollback deploys it again. While the cluster runs, the scrub uploads such a file again. The error of `init`
+[now names the object](bug-restore-names-temporary-file.md) instead of a temporary file.

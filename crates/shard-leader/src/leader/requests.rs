@@ -117,7 +117,7 @@ impl Leader {
             {
                 self.reads.wait_for_barrier(PendingRead::new(requester, session, request))?;
             }
-            // Reads must not use up the WAL's reserve, which steps need.
+            // Reads must not use up the WAL's reserve, which elections and operators' changes need.
             ShardRequest::Read { query: WorkloadQuery::OffsetAtTime { time }, .. }
                 if let Some(node) = context.consensus.find_exhausted_wal() =>
             {
