@@ -31,15 +31,26 @@ change from one initial value to the other a version. One varying value in an an
 **Cost.** A constant other than a version, and a nested struct whose only field is replaced, need `--allow-state-change`. A migration that removes
 a nested field adds an import and an export, and one that converts values adds them for each such field.
 
+**Corrections.** A model's independent test of this fix, with SDK guests on a cluster, found two false pauses and two losses:
+
+| Symptom | Cause | Fix |
+|---|---|---|
+| A tie that selects a key of a nested map paused 7 of 100 workloads | The key counted as a struct's field, and had to vary itself | An object in which two values other than floats vary is excused as a whole |
+| `false` to `"Active"` paused every workload with that default | A lenient import restores its default from `null` | A change from default to default is not probed, nor a zero in an entry |
+| An allow list dropped entries without a pause | It drops the unknown name, as a struct does | A second probe gives that name `null`, which a struct ignores and a typed map refuses |
+| `/format/decimals` changed without a pause | Any segment of the path could name a version | Only the last one does, apart from an index, `major`, `minor` and `patch` |
+
 **What remains.**
 
 | Case | Why no probe shows it |
 |---|---|
-| Both modules compute a nested map again, or the new one refuses the unknown name, as for keys of an enum | The map then answers every probe as a struct with `deny_unknown_fields` or a cached struct does, whose removed field is permitted |
+| The new module does not parse a nested map that both compute again, filters one whose values can be `null`, or refuses the unknown name, as for keys of an enum | The map then answers every probe as a struct with `deny_unknown_fields` or a cached struct does, whose removed field is permitted |
 | The old module parses a value's new type, and then computes it again | It refuses `null` as a module does that converts the value back |
+| A zero in an entry becomes a wrong value of another type | No initial state shows the new default of an entry |
 | The state itself is an enum, or a map that does not start empty | Not probed: nearly every outermost object is a struct, and each removed field would cost an import |
-| A varying answer hides an omitted float, a plain entry, or a value of the same name | A rare result of a sum or a tie has the same samples |
+| A varying answer hides an omitted float, a plain entry, a value of the same name, or one beside two varying values | A rare result of a sum or a tie has the same samples |
 
 **Tests.** `a_change_from_one_default_to_another_is_a_loss_unless_it_is_a_version`, `a_version_that_only_the_import_sets_is_no_loss`,
 `another_variant_of_an_enum_is_a_loss`, `a_dropped_entry_of_any_map_that_the_target_imports_is_a_loss`,
-`another_value_of_another_type_is_a_loss_unless_the_source_reads_it`, `a_tie_behind_a_sorted_export_is_no_loss`.
+`another_value_of_another_type_is_a_loss_unless_the_source_reads_it`, `a_tie_behind_a_sorted_export_is_no_loss`,
+`a_default_of_another_type_is_no_loss`, `an_entry_that_an_allow_list_drops_is_a_loss`, `a_setting_below_the_name_of_a_version_is_no_version`.

@@ -3,7 +3,10 @@
 //! Each new hash map has another seed, so repeated imports into one instance show which fields of the
 //! answer depend on an order. See journal/bug-query-depends-on-map-order.md.
 
-use std::{cell::RefCell, collections::BTreeSet};
+use std::{
+    cell::RefCell,
+    collections::{BTreeMap, BTreeSet},
+};
 
 use tailfold_module::format::Entry;
 
@@ -55,6 +58,8 @@ pub(super) struct Variation {
     fields: BTreeSet<String>,
     /// That `field_path` with the result of [`find_entry_field`], for those that have one.
     entry_fields: BTreeSet<(String, String)>,
+    /// The names whose values have varied, by the path of their object. Omits floats.
+    object_names: BTreeMap<String, BTreeSet<String>>,
     /// Whether all imports ran, and the order of their exports varied.
     covers_orders: bool,
 }
@@ -77,6 +82,12 @@ impl Variation {
                     variation.paths.insert(change.path.clone());
                     variation.fields.insert(change.field_path.clone());
                     variation.entry_fields.extend(find_entry_field(change));
+                    if !change.is_rounding_error(f64::INFINITY)
+                        && let Some((object, name)) = change.path.rsplit_once('/')
+                    {
+                        let names = variation.object_names.entry(object.into()).or_default();
+                        names.insert(name.into());
+                    }
                 }
                 true
             });
@@ -84,11 +95,16 @@ impl Variation {
     }
 
     /// Returns whether the field of `change` has varied, in any entry of its collection. A float counts
-    /// with the whole collection, because a sum can have one rare result.
+    /// with the whole collection, because a sum can have one rare result. An object in which several names
+    /// vary counts as a whole, because they can be keys among which a tie selects.
     fn contains_field(&self, change: &LostValue) -> bool {
         match find_entry_field(change) {
             Some(field) if change.after.is_some() && !change.is_rounding_error(f64::INFINITY) => {
-                self.entry_fields.contains(&field) || self.contains_path(&change.path)
+                let names = (change.path.rsplit_once('/'))
+                    .and_then(|(object, _)| self.object_names.get(object));
+                self.entry_fields.contains(&field)
+                    || self.contains_path(&change.path)
+                    || names.is_some_and(|names| names.len() > 1)
             }
             _ => self.fields.contains(&change.field_path),
         }

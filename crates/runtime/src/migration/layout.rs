@@ -28,9 +28,26 @@ pub(super) struct LayoutVersions {
 impl LayoutVersions {
     /// Returns whether `change` replaces a version of this module by one of `other`.
     pub(super) fn is_version_change(&self, change: &LostValue, other: &Self) -> bool {
-        change.path.split('/').any(is_version_name)
+        let is_component = |name: &&str| {
+            matches!(*name, "major" | "minor" | "patch") || name.parse::<usize>().is_ok()
+        };
+        change.path.rsplit('/').find(|name| !is_component(name)).is_some_and(is_version_name)
             && self.contains_value(&change.path, Some(&change.before))
             && other.contains_value(&change.path, change.after.as_ref())
+    }
+
+    /// Returns whether `change`, at `path`, replaces this module's default by the other's. Where the
+    /// initial states lack `path`, as in an entry, only the old value must be zero or empty.
+    fn is_default_conversion(&self, change: &LayoutChange<'_>, path: &str) -> bool {
+        let is_equal = |value: &RawValue, initial: &Value| {
+            serde_json::from_str::<Value>(value.get()).is_ok_and(|value| value == *initial)
+        };
+        let was_default = match self.initial.pointer(path) {
+            Some(initial) => is_equal(change.before, initial),
+            None => is_reset(change.before.get(), None),
+        };
+        was_default
+            && self.other_initial.pointer(path).is_none_or(|value| is_equal(change.after, value))
     }
 
     /// Returns whether `value` is the initial one at `path`, or if that is unset, the one that the
@@ -114,6 +131,7 @@ impl Migration<'_> {
         before: &[u8],
         after: &[u8],
         initial: Option<&[u8]>,
+        source_versions: &LayoutVersions,
         memory_bytes: usize,
     ) -> Result<Option<LostValue>, RuntimeError> {
         let (mut objects, mut conversions) = (Vec::new(), BTreeMap::<_, Vec<_>>::new());
@@ -128,12 +146,15 @@ impl Migration<'_> {
                 Some(_) => objects.push(change),
                 None if keeps_scalars(&change) => {}
                 None => {
-                    let field_path = change.describe_loss(initial).field_path;
-                    conversions.entry(field_path).or_default().push(change);
+                    // A lenient import restores a default from `null` although it reads the value.
+                    let LostValue { path, field_path, .. } = change.describe_loss(initial);
+                    if !source_versions.is_default_conversion(&change, &path) {
+                        conversions.entry(field_path).or_default().push(change);
+                    }
                 }
             }
         }
-        if let Some(map) = self.find_map(before, after, &objects)? {
+        if let Some(map) = self.find_map(before, after, initial, &objects)? {
             return Ok(Some(map.describe_loss(initial)));
         }
         // The source has converted a value back only if it cannot restore it from `null`.
@@ -148,11 +169,13 @@ impl Migration<'_> {
         Ok(None)
     }
 
-    /// Returns one of `objects` in which the target keeps an unknown name, as no struct does.
+    /// Returns one of `objects` in which the target keeps an unknown name, or drops it but parses its
+    /// value, as no struct does.
     fn find_map<'a, 'b>(
         &mut self,
         before: &[u8],
         after: &[u8],
+        initial: Option<&[u8]>,
         objects: &'b [LayoutChange<'a>],
     ) -> Result<Option<&'b LayoutChange<'a>>, RuntimeError> {
         if objects.is_empty() {
@@ -163,21 +186,38 @@ impl Migration<'_> {
         let names = collect_names(&Vec::from_iter(values), 0);
         let key = (100u64..).map(|key| key.to_string()).find(|key| !names.contains(key));
         let key = key.expect("the names are finite");
+        let insert_entry = |object: &LayoutChange<'_>, value: &[u8]| {
+            let position = locate_value(before, object.before).end - 1;
+            (position..position, [format!(",\"{key}\":").as_bytes(), value].concat())
+        };
         let edits = objects.iter().filter_map(|object| {
             // The target may drop entries by their values, so the new entry copies one that it keeps.
             let [old, new] = parse_objects(object)?;
             let kept = old.iter().find(|(name, _)| new.contains_key(*name));
             let value = &before[locate_value(before, kept.or(old.first_key_value())?.1)];
-            let position = locate_value(before, object.before).end - 1;
-            Some((position..position, [format!(",\"{key}\":").as_bytes(), value].concat()))
+            Some(insert_entry(object, value))
         });
         let probe = apply_edits(before, edits.collect());
         let Some((_, exported)) = self.copy_state(self.target, &probe)? else { return Ok(None) };
-        let key = Name(key.into());
+        let key = Name(key.as_str().into());
         let patterns: HashSet<_> = (list_layout_changes(&exported, after).iter())
             .filter(|change| parse_objects(change).is_some_and(|[old, _]| old.contains_key(&key)))
             .map(|change| change.pattern)
             .collect();
-        Ok(objects.iter().find(|object| patterns.contains(&object.pattern)))
+        if let Some(map) = objects.iter().find(|object| patterns.contains(&object.pattern)) {
+            return Ok(Some(map));
+        }
+        // An allow list drops the name too, but only a map then refuses a value of another type.
+        let mut fields = BTreeMap::<_, Vec<_>>::new();
+        for object in objects {
+            fields.entry(object.describe_loss(initial).field_path).or_default().push(object);
+        }
+        for objects in fields.values() {
+            let edits = objects.iter().map(|object| insert_entry(object, b"null"));
+            if self.copy_state(self.target, &apply_edits(before, edits.collect()))?.is_none() {
+                return Ok(Some(objects[0]));
+            }
+        }
+        Ok(None)
     }
 }

@@ -156,7 +156,13 @@ impl Migration<'_> {
                 source.is_version_change(loss, target)
             });
             if losses.is_empty() {
-                losses.extend(self.find_layout_loss(before, after, initial, memory_bytes)?);
+                losses.extend(self.find_layout_loss(
+                    before,
+                    after,
+                    initial,
+                    source,
+                    memory_bytes,
+                )?);
             }
         }
         Ok(losses)

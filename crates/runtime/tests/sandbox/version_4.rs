@@ -272,7 +272,23 @@ fn a_change_that_is_the_same_in_every_order_of_a_map_is_a_loss() {
 }
 
 /// The answers before an import and after two imports, and the field that has a lost value.
-const VARYING_ANSWERS: [([&str; 3], Option<&str>); 13] = [
+const VARYING_ANSWERS: [([&str; 3], Option<&str>); 15] = [
+    (
+        [
+            r#"{"items":{"x":{"a":8,"b":7,"c":7}}}"#,
+            r#"{"items":{"x":{"a":7,"b":8,"c":7}}}"#,
+            r#"{"items":{"x":{"a":7,"b":7,"c":8}}}"#,
+        ],
+        None,
+    ),
+    (
+        [
+            r#"{"items":{"x":{"a":1,"b":1.5,"c":500}}}"#,
+            r#"{"items":{"x":{"a":2,"b":1.4,"c":100}}}"#,
+            r#"{"items":{"x":{"a":1,"b":1.5,"c":100}}}"#,
+        ],
+        Some("/items"),
+    ),
     (
         [
             r#"{"items":{"x":{"day":1,"limit":500}}}"#,
@@ -410,6 +426,8 @@ fn an_overwritten_field_is_a_loss_although_the_source_computes_it_again() {
 enum Import<'a> {
     /// This text, as if the module had computed every value again.
     Constant(&'a str),
+    /// Like `Constant`, but the import traps on a text that contains `null`.
+    RefuseNull(&'a str),
     /// The imported text, with each first string replaced by the second, which is no longer.
     Replace(&'a [[&'a str; 2]]),
 }
@@ -423,13 +441,22 @@ fn migrate_texts(
     let load_module = |id, (initial, import): (&str, Import<'_>)| {
         let (mut data, mut body) = (String::new(), String::new());
         match import {
-            Import::Constant(text) => {
+            Import::Constant(text) | Import::RefuseNull(text) => {
                 data = format!("(data (i32.const 1024) {text:?})");
                 body = format!(
                     "(memory.copy (i32.const 0) (i32.const 1024) (i32.const 512))
                     (global.set $length (i32.const {}))",
                     text.len()
                 );
+                if let Import::RefuseNull(_) = import {
+                    let null = u32::from_le_bytes(*b"null");
+                    body = format!(
+                        "(loop $next_position
+                          (if (i32.eq (i32.load (local.get 0)) (i32.const {null})) (then unreachable))
+                          (br_if $next_position (local.tee 0 (i32.sub (local.get 0) (i32.const 1)))))
+                        {body}"
+                    );
+                }
             }
             Import::Replace(replacements) => {
                 for (index, [old, new]) in replacements.iter().enumerate() {
@@ -561,6 +588,69 @@ fn another_value_of_another_type_is_a_loss_unless_the_source_reads_it() {
         let verdict = migrate_texts(before, (initial, source), (initial, Import::Constant(after)));
         assert_eq!(verdict, build_verdict(expected_path), "{after}");
     }
+}
+
+#[test]
+fn a_default_of_another_type_is_no_loss() {
+    let initial = r#"{"frozen":false,"ids":{}}"#;
+    let target_initial = r#"{"frozen":"Active","ids":{}}"#;
+    for (before, after, expected_path) in [
+        (r#"{"frozen":false}"#, r#"{"frozen":"Active"}"#, None),
+        (r#"{"ids":{"a":{"frozen":false}}}"#, r#"{"ids":{"a":{"frozen":"Active"}}}"#, None),
+        (r#"{"frozen":false}"#, r#"{"frozen":"Frozen"}"#, Some("/frozen")),
+        (r#"{"frozen":true}"#, r#"{"frozen":"Active"}"#, Some("/frozen")),
+    ] {
+        let source = (initial, Import::Constant(before));
+        let verdict = migrate_texts(before, source, (target_initial, Import::Constant(after)));
+        assert_eq!(verdict, build_verdict(expected_path), "{before} {after}");
+    }
+}
+
+#[test]
+fn a_setting_below_the_name_of_a_version_is_no_version() {
+    for (before, expected_path) in [
+        (r#"{"format":{"decimals":2}}"#, Some("/format/decimals")),
+        (r#"{"format":{"version":2}}"#, None),
+        (r#"{"version":{"major":2}}"#, None),
+        (r#"{"version":[2,0]}"#, None),
+    ] {
+        let after = before.replace('2', "3");
+        let [source, target] = [before, &after].map(|state| (state, Import::Constant(state)));
+        assert_eq!(migrate_texts(before, source, target), build_verdict(expected_path), "{before}");
+    }
+}
+
+#[test]
+fn an_entry_that_an_allow_list_drops_is_a_loss() {
+    let [initial, before, after] =
+        [r#"{"ids":{}}"#, r#"{"ids":{"a":{"EUR":1,"USD":2}}}"#, r#"{"ids":{"a":{"EUR":1}}}"#];
+    let source = (initial, Import::Constant(before));
+    let verdict = migrate_texts(before, source, (initial, Import::RefuseNull(after)));
+    assert_eq!(verdict, build_verdict(Some("/ids")));
+}
+
+/// A known issue: no initial state shows the new default of an entry.
+#[test]
+#[should_panic(expected = "the wrong conversion passes")]
+fn a_wrong_conversion_of_a_zero_in_an_entry_is_a_loss() {
+    let [source, target] = [r#"{"ids":{"a":0}}"#, r#"{"ids":{"a":"7"}}"#]
+        .map(|state| (r#"{"ids":{}}"#, Import::Constant(state)));
+    let verdict = migrate_texts(r#"{"ids":{"a":0}}"#, source, target);
+    assert!(verdict != MigrationVerdict::Migrated, "the wrong conversion passes");
+}
+
+/// A known issue: the names of the entry look like the keys of a map.
+#[test]
+#[should_panic(expected = "the omitted value passes")]
+fn an_omitted_value_beside_two_varying_values_is_a_loss() {
+    let [before, first, second] = [
+        r#"{"items":{"x":{"a":1,"b":1,"c":500}}}"#,
+        r#"{"items":{"x":{"a":2,"b":2,"c":100}}}"#,
+        r#"{"items":{"x":{"a":1,"b":1,"c":100}}}"#,
+    ]
+    .map(|answer| [STATE, answer]);
+    let verdict = migrate_varying_views(before, [first, second], first);
+    assert!(verdict != MigrationVerdict::Migrated, "the omitted value passes");
 }
 
 /// A known issue: neither module imports the map, so its key looks like a removed field.
