@@ -24,7 +24,10 @@ would end later pauses of single keys in the intact shards.
 
 **Before format version 4**, the list cannot be stored. A client whose release finds a recovery in the map therefore asks every shard itself, and waits until
 none has a deployment that the map lacks. The request names that recovery, and the leader refuses it after a later one, because a client retries a request
-across a recovery. Until version 4 is active, each release costs one more read of the map, and needs every shard if the group was ever recovered.
+across a recovery. Until version 4 is active, each release costs one more read of the map, and the first one of each
+application after a recovery needs every shard. At first every later one did too: a model's independent test found that one unavailable shard blocked
+`rollback` long after an override. The client now skips the check if the latest deployment followed the recovery, which it can read with the right to audit.
+Version 3 cannot store that a check has passed in any other way. The refusal speaks only of its own attempt, because an earlier one can have succeeded.
 
 **What remains.** No complete fix exists before version 4: version 3 stays active only while a node runs release 0.3. As a gateway it makes no check, as
 the metadata leader it ignores the named recovery, and as a shard's leader it reports no pause. The check also omits an application that the map has lost whole.

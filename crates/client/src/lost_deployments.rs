@@ -53,6 +53,17 @@ impl Client {
     ) -> Result<(), Error> {
         let Ok(app) = map.find_application(app_name) else { return Ok(()) };
         let known_id = get_latest_id(map, app_name);
+        // A release that followed the recovery has passed this check. Any error leaves the check in place.
+        let request = MetadataRequest::GetDeployment { app, deployment: known_id };
+        if let Ok(MetadataResponse::Deployment { deployment, .. }) =
+            self.request_metadata(request).await
+            && map
+                .recoveries
+                .get(&GroupId::METADATA)
+                .is_some_and(|time| deployment.created_at > *time)
+        {
+            return Ok(());
+        }
         let check_deployments = |response| {
             let deployments = expect_variant!(response, ShardResponse::Deployments)?;
             let latest_id = known_id.max(get_latest_id(&self.get_cluster_map(), app_name));
@@ -63,8 +74,8 @@ impl Client {
             self.wait_for_shards("", map.list_shards().collect(), request, check_deployments);
         result.await.map_err(|_| {
             Error::Unavailable(format!(
-                "nothing was released, because the metadata group was recovered, and not every shard \
-                 has returned its deployments of {app_name:?}"
+                "this attempt released nothing, because the metadata group was recovered, and not every \
+                 shard has returned its deployments of {app_name:?}"
             ))
         })
     }

@@ -144,6 +144,32 @@ async fn a_release_reuses_no_lost_id_before_version_4() {
     assert_eq!(client.fetch_cluster_map().await.unwrap().active_version, FormatVersion::V3);
 }
 
+#[tokio::test]
+async fn only_the_first_release_after_a_recovery_needs_every_shard_before_version_4() {
+    let _permit = acquire_cluster_permit().await;
+    let directory = tempfile::tempdir().unwrap();
+    let (mut cluster, client) = start_version_3_cluster(directory.path()).await.unwrap();
+    for index in [2, 3] {
+        deploy_echo_module(&client, index, Default::default()).await.unwrap();
+    }
+    stop_last_version_3_node(&mut cluster, &client).await;
+    let (client, _) = rewind_groups(&mut cluster, &[]).await;
+
+    // No shard has a leader. This request stands for a release that has passed the client's check.
+    let change = Change::Rollback { app: "echo".into(), allows_state_change: false };
+    let expected = ExpectedState::from_map(&client.get_cluster_map(), &change);
+    let request = MetadataRequest::Change {
+        change_id: 1,
+        actor: None,
+        change: change.clone().into(),
+        expected,
+    };
+    assert!(matches!(client.request_metadata(request).await, Ok(MetadataResponse::Changed(_))));
+    client.fetch_cluster_map().await.unwrap();
+    let map = client.apply_change(change, None).await.unwrap();
+    assert_eq!(map.applications[0].latest_deployment.0, 5);
+}
+
 /// A known issue: version 3 has no report with which a shard returns a pause.
 #[tokio::test]
 #[should_panic(expected = "the shards disagree on the pause")]
