@@ -55,6 +55,15 @@ still runs overlaps the other change. `test_an_abandoned_attempt_undoes_no_later
 `a_delayed_request_with_a_revision_ends_no_later_pause` test it. For a request without the header,
 `a_request_that_a_proxy_delays_ends_no_later_pause` is the expected failure.
 
+A model's independent test of the header found two delayed attempts that passed it.
+
+- A skip was compared only with directives. After a deployment had ended its pause, it skipped the input of the next pause. A skip
+  now also conflicts with a deployment. `test_an_abandoned_skip_has_no_effect_after_a_deployment` tests it.
+- A deployment that equals the latest one receives no id, so it left the revision unchanged, and an abandoned deployment replaced it.
+  From format version 4 its time is in the cluster map and in the revision, which costs one new map. Only a caller's revision is
+  compared with it, and a further repetition does not conflict, so replicas of a service can still deploy concurrently.
+  `test_an_abandoned_deployment_undoes_no_repetition_of_the_latest_one` tests it. Version 3 cannot store that time.
+
 After an attempt of a redrive or a dismissal that stopped halfway, the retry acts on the faults that are open by then. That
 is correct for a call that has not returned, but the retry counted only those, because a workload that the first attempt
 finished is no longer listed. From format version 4, each request names its call, and the shard adds up what it closes, for the

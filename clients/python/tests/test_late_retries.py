@@ -2,6 +2,7 @@
 
 import json
 from collections.abc import Callable, Iterator
+from functools import partial
 
 import pytest
 from conftest import COUNTER_MODULE, wait_until
@@ -9,6 +10,26 @@ from conftest import COUNTER_MODULE, wait_until
 from tailfold import Client, TailfoldError
 
 MODULE = COUNTER_MODULE.read_bytes()
+
+
+def delay_change(
+    monkeypatch: pytest.MonkeyPatch, client: Client, send_change: Callable[[], object]
+) -> Callable[[], bytes]:
+    """Makes `send_change` time out, and returns a function that delivers its request."""
+    send_request = client._transport.send_request
+    delayed_requests: list[Callable[[], bytes]] = []
+
+    def record_change(verb: str, *arguments: object, **options: object) -> bytes:
+        if verb == "GET":
+            return send_request(verb, *arguments, **options)
+        delayed_requests.append(lambda: send_request(verb, *arguments, **options))
+        raise TimeoutError("the caller has given up")
+
+    monkeypatch.setattr(client._transport, "send_request", record_change)
+    with pytest.raises(TimeoutError):
+        send_change()
+    monkeypatch.undo()
+    return delayed_requests[0]
 
 
 def fail_first_change(
@@ -63,29 +84,53 @@ def test_an_abandoned_attempt_undoes_no_later_change(
 ) -> None:
     client.deploy(app, MODULE, gas_per_input=10**7, canary_key="a")
     client.append(app, "a", b"x")
-    send_request = client._transport.send_request
-    delayed_requests: list[Callable[[], bytes]] = []
-
-    def delay_change(verb: str, *arguments: object, **options: object) -> bytes:
-        if verb == "GET":
-            return send_request(verb, *arguments, **options)
-        delayed_requests.append(lambda: send_request(verb, *arguments, **options))
-        raise TimeoutError("the caller has given up")
-
     send_change = {
         "deploy": lambda: client.deploy(app, MODULE),
         "skip": lambda: client.resume(app, skip_input=True),
     }.get(method, lambda: getattr(client, method)(app))
-    monkeypatch.setattr(client._transport, "send_request", delay_change)
-    with pytest.raises(TimeoutError):
-        send_change()
-    monkeypatch.undo()
+    deliver_change = delay_change(monkeypatch, client, send_change)
     client.deploy(app, MODULE, gas_per_input=10**8, canary_key="b")
     (client.resume if method == "pause" else client.pause)(app)
     with pytest.raises(TailfoldError, match="had no effect"):
-        delayed_requests[0]()
+        deliver_change()
     assert len(json.loads(client._send_request("GET", f"/v1/apps/{app}/deployments"))) == 3
     assert (client.get_pause(app, "a") is None) == (method == "pause")
+
+
+def test_an_abandoned_deployment_undoes_no_repetition_of_the_latest_one(
+    client: Client, app: str, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    expected_id = client.deploy(app, MODULE, gas_per_input=10**7)
+    for is_allowed in False, True:
+        deploy_module = partial(
+            client.deploy, app, MODULE, allow_state_change=is_allowed, allow_new_traps=is_allowed
+        )
+        deliver_change = delay_change(
+            monkeypatch, client, partial(deploy_module, gas_per_input=10**8)
+        )
+        deliver_repetition = delay_change(monkeypatch, client, partial(client.deploy, app, MODULE))
+        assert client.deploy(app, MODULE) == expected_id
+        with pytest.raises(TailfoldError, match="had no effect"):
+            deliver_change()
+        # Replicas of a service can deploy the same module concurrently.
+        assert json.loads(deliver_repetition())["deployment"] == expected_id
+    assert client.deploy(app, MODULE, gas_per_input=10**8) == expected_id + 1
+
+
+def test_an_abandoned_skip_has_no_effect_after_a_deployment(
+    client: Client, app: str, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    client.pause(app, "a")
+    client.append(app, "a", b"x")
+    deliver_skip = delay_change(
+        monkeypatch, client, lambda: client.resume(app, "a", skip_input=True)
+    )
+    client.deploy(app, MODULE, gas_per_input=10**7)
+    with pytest.raises(TailfoldError, match="had no effect"):
+        deliver_skip()
+    assert client.get_pause(app, "a") is not None
+    client.resume(app, "a", skip_input=True)
+    assert client.get_pause(app, "a") is None
 
 
 @pytest.fixture

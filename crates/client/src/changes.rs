@@ -148,14 +148,15 @@ impl Client {
             sent_change.remove_implied_allowance(self.fetch_cluster_map().await?.active_version);
         }
         // Of the checked deployment and the caller's, the earlier one must be the latest.
-        let caller_state = self.expected_state.filter(|state| {
-            context.checked_deployment.is_none_or(|id| state.deployment < id)
-                && !matches!(change, Change::CompleteRedrive { .. })
-        });
+        let revision =
+            self.expected_state.filter(|_| !matches!(change, Change::CompleteRedrive { .. }));
+        let caller_state = revision
+            .filter(|state| context.checked_deployment.is_none_or(|id| state.deployment < id));
+        let repeated_at = revision.and_then(|state| state.repeated_at);
         loop {
             let expected = ExpectedState::from_map(&map, change).map(|state| {
                 let deployment = context.checked_deployment.unwrap_or(state.deployment);
-                caller_state.unwrap_or(ExpectedState { deployment, ..state })
+                caller_state.unwrap_or(ExpectedState { deployment, repeated_at, ..state })
             });
             let (actor, copy) = (context.actor.clone(), Box::new(sent_change.clone()));
             let request = MetadataRequest::Change { change_id, actor, change: copy, expected };
@@ -163,7 +164,13 @@ impl Client {
                 MetadataResponse::ClusterMap(current) => current,
                 response => return expect_variant!(response, MetadataResponse::Changed),
             };
-            if caller_state.is_some() {
+            let is_only_repeated = expected.zip(ExpectedState::from_map(&map, change)).is_some_and(
+                |(expected, actual)| {
+                    expected.deployment == actual.deployment
+                        && expected.lacks_repetition(&map, change)
+                },
+            );
+            if caller_state.is_some() || is_only_repeated {
                 return Err(build_delay_error());
             }
             if context.checked_deployment.is_some() || !self.is_within_retry_window(context) {

@@ -74,10 +74,12 @@ pub(crate) struct ChangeKey(Option<Vec<u8>>, Option<ExpectedState>);
 fn parse_revision(value: &HeaderValue) -> Result<ExpectedState, ApiError> {
     let parse_ids = |(deployment, directive): (&str, &str)| {
         let deployment = DeploymentId(deployment.parse().ok()?);
+        let (directive, repeated_at) = directive.split_once('.').unwrap_or((directive, "0"));
         Some(ExpectedState {
             deployment,
             directive: DirectiveId(directive.parse().ok()?),
             recovered_at: None,
+            repeated_at: Some(Timestamp(repeated_at.parse().ok()?)),
         })
     };
     value.to_str().ok().and_then(|text| parse_ids(text.split_once('.')?)).ok_or_else(|| {

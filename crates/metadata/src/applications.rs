@@ -2,7 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 use tailfold_protocol::{
-    AppId, DeploymentId, DirectiveId, Error, Timestamp,
+    AppId, DeploymentId, Digest, DirectiveId, Error, Timestamp,
     cluster::{Application, ClusterMap},
     deployment::Deployment,
     fault::FaultKind,
@@ -123,13 +123,21 @@ impl Applications {
         change: &Change,
         expected: ExpectedState,
     ) -> bool {
-        let Change::IssueDirective { directive: Directive { key, .. }, .. } = change else {
+        let Change::IssueDirective { directive: Directive { key, action }, .. } = change else {
             return ExpectedState::from_map(map, change).is_some_and(|actual| {
                 actual.deployment != expected.deployment
                     || (map.active_version < FormatVersion::V4
                         && actual.recovered_at != expected.recovered_at)
+                    || (expected.lacks_repetition(map, change) && !self.is_repetition(map, change))
             });
         };
+        // A deployment can end the pause that the skip was meant for.
+        if matches!(action, DirectiveAction::SkipInput { .. })
+            && ExpectedState::from_map(map, change)
+                .is_some_and(|actual| actual.deployment != expected.deployment)
+        {
+            return true;
+        }
         let all = change.find_application(map).and_then(|app| self.directives.get(app.0 as usize));
         let mut newer =
             all.into_iter().flatten().rev().take_while(|issued| issued.id > expected.directive);
@@ -138,13 +146,25 @@ impl Applications {
         })
     }
 
+    /// Returns whether `change` is a deployment that equals the latest one.
+    fn is_repetition(&self, map: &ClusterMap, change: &Change) -> bool {
+        let (Change::Deploy { module, limits, options, .. }, Some(app)) =
+            (change, change.find_application(map))
+        else {
+            return false;
+        };
+        let module_hash = Digest::from_content(module);
+        let deployment = Deployment { module_hash, limits: *limits, ..Deployment::default() };
+        self.complete_deployment(map, app, deployment, options).is_none()
+    }
+
     /// Completes `deployment`, which has its module, limits and time, and adds it unless it equals
-    /// the latest one.
+    /// the latest one. The description is then empty.
     pub fn deploy_module(
         &mut self,
         map: &mut ClusterMap,
         name: &str,
-        mut deployment: Deployment,
+        deployment: Deployment,
         options: &ReleaseOptions,
     ) -> Result<String, Error> {
         options.canary.as_ref().map_or(Ok(()), Canary::check_limits)?;
@@ -162,7 +182,25 @@ impl Applications {
                 AppId(self.deployments.len() as u32 - 1)
             }
         };
-        let releases = self.get_releases(app);
+        let created_at = deployment.created_at;
+        let Some(deployment) = self.complete_deployment(map, app, deployment, options) else {
+            if map.active_version >= FormatVersion::V4 {
+                map.applications[app.0 as usize].repeated_at = Some(created_at);
+            }
+            return Ok(String::new());
+        };
+        Ok(self.add_deployment(map, app, deployment))
+    }
+
+    /// Returns `None` if the completed `deployment` equals the latest one.
+    fn complete_deployment(
+        &self,
+        map: &ClusterMap,
+        app: AppId,
+        mut deployment: Deployment,
+        options: &ReleaseOptions,
+    ) -> Option<Deployment> {
+        let (name, releases) = (&map.applications[app.0 as usize].name, self.get_releases(app));
         // Repeating a version 1 deployment, as a client of release 0.1 can, keeps its policy.
         let repeats_v1 = *options == ReleaseOptions::default()
             && releases.0.last().is_some_and(|last| {
@@ -196,7 +234,7 @@ impl Applications {
                     ..deployment.clone()
                 }
         });
-        Ok(if is_unchanged { String::new() } else { self.add_deployment(map, app, deployment) })
+        (!is_unchanged).then_some(deployment)
     }
 
     pub fn promote_canary(
@@ -408,7 +446,6 @@ fn describe_workloads(name: &str, key: Option<&str>) -> Result<String, Error> {
 #[cfg(test)]
 mod tests {
     use tailfold_protocol::{
-        Digest,
         cluster::Retention,
         codec::{decode_value_in, encode_into_in, encode_stored_in},
         deployment::GuestLimits,

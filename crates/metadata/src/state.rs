@@ -55,7 +55,14 @@ impl MetadataState {
                     created_at: time,
                     ..Deployment::default()
                 };
-                self.applications.deploy_module(&mut map, app, deployment, options)?
+                let description =
+                    self.applications.deploy_module(&mut map, app, deployment, options)?;
+                // A repeated deployment changes only the revision, and has no administration record.
+                if description.is_empty() && map != *self.map {
+                    self.replace_map(map, time);
+                    return Ok(None);
+                }
+                description
             }
             Change::Promote { app, allows_state_change } => {
                 self.applications.promote_canary(&mut map, app, *allows_state_change, time)?

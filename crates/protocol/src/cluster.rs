@@ -147,6 +147,9 @@ pub struct Application {
     /// The last pause or resumption.
     #[serde(default, with = "crate::version::since_v2")]
     pub latest_directive: DirectiveId,
+    /// The time of the last deployment that equalled the latest one, and so received no id.
+    #[serde(default, with = "crate::version::optional_since_v4")]
+    pub repeated_at: Option<Timestamp>,
 }
 
 /// Returns the one of `shard_count` shards whose hash range contains the workload.

@@ -41,7 +41,7 @@ pub enum MetadataRequest {
 
 /// What the sender of a release or a directive knew of its application, so that a late request undoes
 /// no later one. A release needs that `deployment` is still the latest. A directive needs that none
-/// after `directive` covers any of its workloads.
+/// after `directive` covers any of its workloads. A skip needs both.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ExpectedState {
     pub deployment: DeploymentId,
@@ -49,6 +49,9 @@ pub struct ExpectedState {
     /// The metadata group's last recovery. Before format version 4, a release also needs that it is still
     /// the last one, because its client has asked the shards for the deployments that it lost.
     pub recovered_at: Option<Timestamp>,
+    /// The application's `repeated_at`, or its default, in the revision that an HTTP caller has read.
+    /// If present, a release that adds a deployment also needs that it is unchanged.
+    pub repeated_at: Option<Timestamp>,
 }
 
 impl ExpectedState {
@@ -60,6 +63,14 @@ impl ExpectedState {
             deployment: application.map(|app| app.latest_deployment).unwrap_or_default(),
             directive: application.map(|app| app.latest_directive).unwrap_or_default(),
             recovered_at: map.recoveries.get(&GroupId::METADATA).copied(),
+            repeated_at: None,
+        })
+    }
+
+    /// Returns whether `map` has a repeated deployment that the caller has not read.
+    pub fn lacks_repetition(&self, map: &ClusterMap, change: &Change) -> bool {
+        self.repeated_at.zip(change.find_application(map)).is_some_and(|(expected_time, app)| {
+            map.applications[app.0 as usize].repeated_at.is_some_and(|time| time != expected_time)
         })
     }
 }

@@ -132,7 +132,12 @@ pub fn list_application_reports(map: &ClusterMap) -> Vec<ApplicationReport> {
         .map(|app| ApplicationReport {
             name: app.name.clone(),
             deployment: app.latest_deployment.0,
-            revision: format!("{}.{}", app.latest_deployment.0, app.latest_directive.0),
+            revision: format!(
+                "{}.{}{}",
+                app.latest_deployment.0,
+                app.latest_directive.0,
+                app.repeated_at.map(|time| format!(".{}", time.0)).unwrap_or_default()
+            ),
             health: None,
         })
         .collect()
