@@ -24,6 +24,9 @@ For them, the unavailable shard can hold only batches that they will retry uncha
 that shard if the other reports account for all earlier sequences. It stops waiting for a report once the shard has an outage.
 Nothing new is stored or sent.
 
+That fix first read the name only before authentication, where its test sent it. A model's independent test with the stock Java client
+showed that this client names itself only afterward. The gateway now reads both requests, and the test sends each client's real order.
+
 **What remains.** Any other producer from before the outage waits once it needs a new pipeline, for the reason above. So does one in a later
 epoch, which every shard must fence, and one whose last batch had a key in that shard: the other shards cannot tell whether that part is
 saved. Any producer waits behind a batch with a key there, because it has one sequence for all keys.

@@ -28,7 +28,7 @@ use crate::{
     metadata::describe_cluster,
     peer_probe::PeerProbe,
     produce::{Appender, IdempotentProducers},
-    sasl::authenticate_connection,
+    sasl::{authenticate_connection, has_stable_sequences},
 };
 
 const AUTHENTICATION_TIMEOUT: Duration = Duration::from_secs(30);
@@ -226,7 +226,10 @@ impl Session<'_> {
             };
         }
         match envelope.api_key {
-            ApiKey::ApiVersions => envelope.encode_versions(),
+            ApiKey::ApiVersions => {
+                self.caller.has_stable_sequences |= has_stable_sequences(request);
+                envelope.encode_versions()
+            }
             ApiKey::Metadata => respond!(describe_cluster, caller, envelope.version),
             ApiKey::InitProducerId => respond!(
                 IdempotentProducers::allocate_producer_id,

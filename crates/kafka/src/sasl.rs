@@ -25,7 +25,8 @@ const EMPTY_FRAME: [u8; 4] = [0; 4];
 
 /// Returns whether the `ApiVersions` `request` names the Java client, librdkafka or a binding of it.
 /// They raise their epoch before they renumber a batch, which kafkajs does not.
-fn has_stable_sequences(request: &Request) -> bool {
+/// librdkafka names itself before authentication, and the Java client only after it.
+pub(crate) fn has_stable_sequences(request: &Request) -> bool {
     request.decode_body::<ApiVersionsRequest>().is_ok_and(|body| {
         let name = body.client_software_name.as_str();
         matches!(name, "apache-kafka-java" | "librdkafka" | "rust-rdkafka")

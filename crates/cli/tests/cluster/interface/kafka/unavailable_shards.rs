@@ -95,9 +95,16 @@ async fn an_earlier_producer_with_stable_sequences_uses_the_available_shards() -
         let address = access.gateway_urls[0].trim_start_matches("http://");
         let mut connection = KafkaConnection::connect(address).await.unwrap();
         let request = ApiVersionsRequest::default().with_client_software_name(name.into());
-        connection.exchange_request_in(3, &request).await.unwrap();
         let token = &access.client_config.token.as_ref().unwrap().0;
-        Peer(connection.authenticate(token).await.unwrap())
+        if name != "apache-kafka-java" {
+            connection.exchange_request_in(3, &request).await.unwrap();
+            return Peer(connection.authenticate(token).await.unwrap());
+        }
+        // Before authentication, the Java client sends version 0, which has no name.
+        connection.exchange_request_in(0, &ApiVersionsRequest::default()).await.unwrap();
+        let mut connection = connection.authenticate(token).await.unwrap();
+        connection.exchange_request_in(4, &request).await.unwrap();
+        Peer(connection)
     };
     let produce_until_saved = async |peer: &mut Peer, batch: Vec<u8>| {
         wait_until("the batch is saved", async || {
@@ -114,6 +121,8 @@ async fn an_earlier_producer_with_stable_sequences_uses_the_available_shards() -
     cluster.kill_nodes(&failed_nodes)?;
 
     // A first batch, and after a reconnection a retry and a new batch.
+    let mut peer = connect_as("librdkafka").await;
+    produce_until_saved(&mut peer, build_batch(&healthy_key, idle(0, 0))).await?;
     let mut peer = connect_as("apache-kafka-java").await;
     for sequence in [idle(0, 0), active(0, 1), active(0, 2)] {
         produce_until_saved(&mut peer, build_batch(&healthy_key, sequence)).await?;
