@@ -1,9 +1,6 @@
 //! `tailfold subscribe`: prints an application's outputs and keeps a cursor to resume from.
 
-use std::{
-    io::ErrorKind,
-    path::{Path, PathBuf},
-};
+use std::path::{Path, PathBuf};
 
 use anyhow::Context;
 use tailfold_client::{Cursor, Start, SubscribeOptions};
@@ -48,7 +45,7 @@ pub struct Arguments {
 }
 
 pub async fn run_command(arguments: Arguments) -> anyhow::Result<()> {
-    let cursor_file = arguments.cursor_file.map(resolve_links).transpose()?;
+    let cursor_file = arguments.cursor_file;
     let saved_cursor =
         cursor_file.as_deref().filter(|path| path.exists()).map(read_cursor).transpose()?;
     let start = match (arguments.cursor.or(saved_cursor), arguments.latest) {
@@ -86,7 +83,7 @@ pub async fn run_command(arguments: Arguments) -> anyhow::Result<()> {
         printer.write_cursor(&cursor);
         if let Some(path) = &cursor_file {
             deliver_lines(&printer.take_lines())?;
-            files::replace_file(path, &format!("{cursor:#}\n"))?;
+            files::replace_file(&resolve_links(path)?, &format!("{cursor:#}\n"))?;
         } else {
             printer.flush_lines()?;
         }
@@ -117,15 +114,20 @@ pub async fn run_command(arguments: Arguments) -> anyhow::Result<()> {
 }
 
 /// Returns the file that `path` refers to, which need not exist yet. Replacing a symbolic link itself
-/// would leave its target stale.
-fn resolve_links(path: PathBuf) -> anyhow::Result<PathBuf> {
-    match path.canonicalize() {
-        Err(error) if error.kind() == ErrorKind::NotFound => match path.read_link() {
-            Ok(target) => resolve_links(path.with_file_name(target)),
-            Err(_) => Ok(path),
-        },
-        result => result.with_context(|| format!("cannot resolve cursor_file={}", path.display())),
+/// would leave its target stale. Links among the directories stay unresolved.
+fn resolve_links(path: &Path) -> anyhow::Result<PathBuf> {
+    const MAX_LINK_COUNT: usize = 40;
+    let mut resolved_path = path.to_owned();
+    for _ in 0..=MAX_LINK_COUNT {
+        match resolved_path.read_link() {
+            Ok(target) => resolved_path.set_file_name(target),
+            Err(_) => return Ok(resolved_path),
+        }
     }
+    anyhow::bail!(
+        "cursor_file={} has over {MAX_LINK_COUNT} levels of symbolic links",
+        path.display()
+    )
 }
 
 fn read_cursor(path: &Path) -> anyhow::Result<Cursor> {

@@ -119,6 +119,37 @@ async fn saves_the_cursor_in_the_target_of_a_symbolic_link() {
 }
 
 #[tokio::test]
+async fn saves_the_cursor_in_the_current_target_of_a_linked_directory() {
+    let fixture = Fixture::start().await;
+    let link = fixture.write_file("file", "").with_file_name("current");
+    let switch_link = |name: &str| {
+        std::fs::create_dir(link.with_file_name(name)).unwrap();
+        std::os::unix::fs::symlink(name, link.with_file_name("next")).unwrap();
+        std::fs::rename(link.with_file_name("next"), &link).unwrap();
+    };
+    switch_link("release-1");
+    fixture.run_checked("subscribe echo --no-follow --cursor-file current/cursor").await;
+    let cursor_file = link.join("cursor");
+    let first_cursor = std::fs::read(&cursor_file).unwrap();
+    let switch_during_run = async {
+        fixture.append("a").await;
+        crate::support::wait_until("the subscriber has saved a cursor", async || {
+            std::fs::read(&cursor_file).unwrap() != first_cursor
+        })
+        .await?;
+        switch_link("release-2");
+        fixture.append("b").await;
+        crate::support::wait_until("release-2 has a cursor", async || cursor_file.exists()).await
+    };
+    tokio::select! {
+        reply = fixture.run_command("subscribe echo --cursor-file current/cursor", "") => {
+            panic!("the subscriber has exited: {}", reply.stderr)
+        }
+        result = switch_during_run => result.unwrap(),
+    }
+}
+
+#[tokio::test]
 async fn refuses_a_cursor_of_another_key_prefix() {
     let fixture = Fixture::start().await;
     fixture.append("outside the prefix").await;
