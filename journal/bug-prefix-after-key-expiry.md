@@ -14,6 +14,7 @@ be saved, and a producer token cannot read inputs.
 **What failed.** The first version refused only if the first record's key was unused and its workload had received an input. A model's
 independent test of the clients showed that a run can save every line but its first, as when that line exceeds a quota, and was then saved
 again. Both conditions are removed, so a run that saved nothing also needs another prefix after the key lifetime.
+That lifetime counts from the first run, so a later run's keys can still be live at the refusal. The manual and the error say so.
 
 **Cost.** One read and one commit for each run with new records. A script that reuses a prefix every few days for files with the
 same first line now needs a new prefix each time.

@@ -343,7 +343,8 @@ impl PrefixKeys {
         let status = block_on(self.client.find_import(import))?;
         ensure!(
             !status.is_expired,
-            "an earlier run had this --idempotency-prefix and the same first record, and its keys have expired; \
+            "an earlier run had this --idempotency-prefix and the same first record, and its keys have expired \
+             (their lifetime counts from the first such run, also if it saved nothing); \
              compare the input with `tailfold read --inputs`, and append the missing lines with another prefix"
         );
         self.check_first_saved_key()?;
