@@ -9,4 +9,7 @@ other options of the archive were ignored too.
 
 **Fix.** `dev` fails if a passed value differs from the cluster's. It compares once the nodes serve, because the cluster map on the disk can be outdated.
 
+**What failed.** The first version refused `--shards 2 --lanes 6`, even for a new directory, because a cluster stores at most one lane for each
+shard. A model's independent test found that.
+
 **Test.** `dev_refuses_options_that_differ_from_the_existing_cluster`.

@@ -105,7 +105,9 @@ impl SettingsArguments {
         archive: Option<&ArchiveConfig>,
     ) -> anyhow::Result<()> {
         check_option("--shards", self.shards, Some(map.shards.len() as u32))?;
-        check_option("--lanes", self.lanes, Some(map.lane_count))?;
+        // A new cluster gets at most one lane for each shard.
+        let lane_count = self.lanes.map(|count| usize::from(count).min(map.shards.len()));
+        check_option("--lanes", lane_count, Some(map.lane_count.into()))?;
         check_option("--replicas", self.replicas, Some(map.replica_count))?;
         // Without it, the other options describe the source of a restore.
         let Some(url) = &self.archive_url else { return Ok(()) };

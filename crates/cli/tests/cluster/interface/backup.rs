@@ -475,7 +475,11 @@ async fn dev_refuses_options_that_differ_from_the_existing_cluster() {
     drop(tailfold_cluster::LocalCluster::start(directory.path(), options).unwrap());
     for (options, expected) in [
         ("--shards 3".into(), "--shards is 3, but the cluster in --data-dir has 2"),
-        ("--shards 2 --archive-url file:///other".into(), "--archive-url is file:///other"),
+        ("--lanes 1".into(), "--lanes is 1, but the cluster in --data-dir has 2"),
+        (
+            "--shards 2 --lanes 6 --archive-url file:///other".into(),
+            "--archive-url is file:///other",
+        ),
         (
             format!("--archive-url {url} --archive-after 1d --restore-window 1h"),
             "--restore-window is",
