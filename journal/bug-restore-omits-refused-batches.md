@@ -14,8 +14,7 @@ one of them fails and names it. Repeating the reads was rejected, because a refu
 From format version 4, each batch also has the latest time that all groups were known to have uploaded, which the nodes
 already exchange. If the source answers 403 for missing objects and a group's backup ends before that time, a restore
 fails and names the batch. A source that answers 404 is exempt, because the groups of a copy can end at different times.
-A node can count a group twice during a change of leaders and so overstate that time; the restore then asks for
-`--restore-time` without need.
+At first, [a handover could overstate that time](bug-handover-overstates-common-time.md).
 
 **No fix exists** if the unconfirmed batches of every group are refused from some time on. Every response then equals
 that of an archive whose cluster stopped at that time, except for objects that are rewritten with each batch. Those
@@ -28,6 +27,7 @@ replica that finds none now creates it conditionally, which fails if it exists, 
 **Cost.** `backup wait` makes two more `PUT` requests for each group. A shard's first deletion of a segment makes one.
 
 **Tests.** `a_refusal_of_batches_that_another_group_has_seen_fails_the_plan`,
+`a_restore_fails_if_the_unconfirmed_batches_of_one_shard_are_refused` with processes,
 `keeps_a_pinned_segment_while_the_pins_are_refused`, and in the simulator
 `a_restore_notices_that_the_batches_of_a_confirmed_time_seem_missing`. The expected failure is
 `loss-restore-takes-403-as-missing`, which refuses the batches of every group.

@@ -91,6 +91,7 @@ impl ArchiveProbe {
         }
         (state.health.led_period, state.health.led_period_count) =
             state.common_period.update_period(now, &peers).unwrap_or_default();
+        state.health.led_group_digest = state.common_period.compute_led_digest();
         state.health.reaches_all_nodes = reaches_all_nodes;
         state.are_all_nodes_reachable =
             reaches_all_nodes || peers.iter().any(|peer| peer.reaches_all_nodes);

@@ -113,6 +113,8 @@ pub struct ArchiveHealth {
     /// if `start > end`. It has no meaning unless the number of these periods is positive.
     pub led_period: Period,
     pub led_period_count: u16,
+    /// The wrapping sum of the hashes of those groups' ids. During a handover, two nodes report one group.
+    pub led_group_digest: u64,
 }
 
 /// Distinguishes the batches that two copies of an archive have under one number.

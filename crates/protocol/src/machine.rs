@@ -23,6 +23,7 @@ pub struct Target {
 
 /// What a driver reports about a connection.
 #[derive(Debug)]
+#[allow(clippy::large_enum_variant, reason = "a box would cost an allocation for each message")]
 pub enum Event {
     /// An inbound or outbound connection completed its handshake. Precedes its messages.
     Connected { connection: ConnectionId, peer: NodeId, is_inbound: bool },

@@ -177,6 +177,57 @@ async fn a_restore_takes_no_transient_refusal_for_a_missing_object() -> Result<(
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn a_restore_fails_if_the_unconfirmed_batches_of_one_shard_are_refused() -> Result<()> {
+    let _permit = acquire_cluster_permit().await;
+    let ((mock, endpoint), directory) = (start_mock().await?, tempfile::tempdir()?);
+    let mut options =
+        LocalOptions { log_node_count: 1, agent_count: 1, ..LocalOptions::new(BINARY) };
+    let url = "s3://bucket/prefix";
+    options.settings.shard_count = 1;
+    options.settings.archive = Some(ArchiveConfig {
+        url: url.into(),
+        endpoint: Some(endpoint.clone()),
+        ..ArchiveConfig::default()
+    });
+    let environment =
+        [("AWS_ACCESS_KEY_ID", "key"), ("AWS_SECRET_ACCESS_KEY", "s"), ("NO_PROXY", "127.0.0.1")];
+    options.environment = environment.map(|(name, value)| (name.into(), value.into())).into();
+    let mut cluster = LocalCluster::start(&directory.path().join("old"), options)?;
+    let run_command = async |arguments: &str| {
+        let mut command = tokio::process::Command::new(BINARY);
+        command.args(arguments.split_whitespace()).envs(environment).current_dir(&directory);
+        command.output().await.unwrap()
+    };
+    let output = run_command("backup wait --cluster old").await;
+    ensure!(output.status.success(), "{output:?}");
+    let list_batches = |group: &str| -> Vec<String> {
+        let name_part = format!("/{group}/batches/");
+        let objects = &mock.lock().unwrap().objects;
+        objects.keys().filter(|path| path.contains(&name_part)).cloned().collect()
+    };
+    let confirmed_count = list_batches("shard-0").len();
+    // The last batch of the metadata group then has a common time in the shard's refused batches.
+    for group in ["shard-0", "metadata"] {
+        let expected_count = list_batches(group).len() + 3;
+        let is_uploaded = async || list_batches(group).len() >= expected_count;
+        wait_until("the group has uploaded three more batches", is_uploaded).await?;
+    }
+    cluster.kill_nodes();
+
+    let restore = format!("--log 127.0.0.1 --restore-from {url} --restore-endpoint {endpoint}");
+    let output = run_command(&format!("init intact {restore}")).await;
+    ensure!(output.status.success(), "{output:?}");
+    let refused_paths = list_batches("shard-0").split_off(confirmed_count);
+    mock.lock().unwrap().refusal_counts =
+        refused_paths.iter().map(|path| (path.clone(), u32::MAX)).collect();
+    let output = run_command(&format!("init refused {restore}")).await;
+    let expected_name = refused_paths[0].split_once("/backup/").unwrap().1;
+    let has_name = String::from_utf8_lossy(&output.stderr).contains(expected_name);
+    ensure!(!output.status.success() && has_name, "{output:?}");
+    Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn backs_up_with_an_instance_role_and_restores_despite_an_outage_and_lost_responses()
 -> Result<()> {
     let _permit = acquire_cluster_permit().await;
