@@ -135,6 +135,7 @@ pub(super) fn create_missing_overflow_file(shared: &Shared) -> Result<(), WalErr
     let Some(change) = plan_overflow_file(&shared.config, &shared.index.lock()) else {
         return Ok(());
     };
+    shared.is_overflow_missing.store(true, Ordering::Relaxed);
     let file_number = shared.schedule.lock().allocate_file_number();
     apply_pool_change(shared, change, file_number)
 }
@@ -216,8 +217,15 @@ fn apply_pool_change(
         result => result.transpose().map_err(attach_path(&path))?,
     };
     let mut index = shared.index.lock();
+    // Spares are created first, and need less space than the overflow file.
+    let can_grow = match size_bytes {
+        Some(_) => file.is_some(),
+        None => has_space_for_file(config.min_file_size_bytes, available_bytes),
+    };
+    if can_grow {
+        shared.is_overflow_missing.store(false, Ordering::Relaxed);
+    }
     if is_overflow {
-        shared.is_overflow_missing.store(file.is_none(), Ordering::Relaxed);
         index.overflow_file = file;
         return Ok(());
     }

@@ -345,6 +345,31 @@ fn writes_a_frame_that_exceeds_the_spares_of_a_full_disk_to_the_overflow_file() 
     assert!(!harness.wal.is_out_of_space());
 }
 
+#[test]
+fn is_not_out_of_space_if_only_the_overflow_file_does_not_fit() {
+    let (disk, mut harness) = create_log(1);
+    harness.advance_time(1).unwrap();
+    disk.set_capacity_bytes(Some(disk.get_used_bytes() + OVERFLOW_BYTES as u64));
+    let mut harness = open_with_overflow_file(&disk).0;
+    assert!(!harness.wal.is_out_of_space());
+    harness.advance_time(1).unwrap();
+    assert!(!harness.wal.is_out_of_space() && harness.wal.0.index.lock().overflow_file.is_none());
+    disk.set_capacity_bytes(None);
+    harness.advance_time(1).unwrap();
+    assert!(harness.wal.0.index.lock().overflow_file.is_some());
+}
+
+#[test]
+fn resumes_after_using_the_overflow_file_although_spares_take_the_new_space() {
+    for available_bytes in [OVERFLOW_BYTES / 2, 2 * OVERFLOW_BYTES] {
+        let (disk, mut harness) = require_vote_after_entry(OVERFLOW_BYTES / 2);
+        assert!(harness.wal.is_out_of_space());
+        disk.set_capacity_bytes(Some(disk.get_used_bytes() + available_bytes as u64));
+        harness.advance_time(1).unwrap();
+        assert!(!harness.wal.is_out_of_space(), "available_bytes={available_bytes}");
+    }
+}
+
 /// Known issue: batches become durable in order, so one that does not fit blocks every vote.
 #[test]
 #[should_panic(expected = "the vote waits for space")]
