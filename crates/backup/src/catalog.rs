@@ -22,6 +22,9 @@ use crate::{
 const CATALOG_PREFIX: &str = "clusters";
 const RECORD_NAME: &str = "backup/cluster";
 const MAX_SLOT_BYTES: u64 = 256;
+/// An entry without a usable clock advances a restored group's time by 1 µs. A time within this
+/// duration after the restored one is therefore no evidence of when the cluster ran.
+const MAX_UNCLOCKED_ADVANCE: Duration = Duration::from_secs(1);
 
 /// What a restore needs to know before it reads a group's backup.
 #[derive(PartialEq, Eq, Serialize, Deserialize)]
@@ -150,6 +153,27 @@ impl Candidate {
         self.source.cluster_id.clone()
     }
 
+    /// Returns whether this cluster was restored and had not started at `time`. Wrong clocks can have
+    /// put `source_time` far beyond its start, which its own backup then shows. Blocks.
+    fn starts_after(&self, time: Timestamp) -> Result<bool, StorageError> {
+        let Some(restore) = self.restore.as_ref().filter(|restore| time <= restore.source_time)
+        else {
+            return Ok(false);
+        };
+        let chain = Chain { archive: &self.archive, group: GroupId::METADATA };
+        let index = chain.read_index()?;
+        let Some(last) = chain.find_end(index)?.header else { return Ok(true) };
+        let min_time = restore.time.saturating_add(MAX_UNCLOCKED_ADVANCE);
+        let first = chain.find_batch_at(&index.unwrap_or_default(), last, min_time)?;
+        // The period's start and the history's id remain after the first batches have expired.
+        let own_times = [
+            Some(first.time),
+            first.restorable_period.map(|period| period.start),
+            first.history_ids.map(|[first_id, _]| first_id),
+        ];
+        Ok(!own_times.iter().flatten().any(|own_time| (min_time..=time).contains(own_time)))
+    }
+
     /// Returns whether this cluster was restored from `other`, which has not run since.
     fn succeeds(&self, other: &Self) -> bool {
         self.restore.as_ref().is_some_and(|restore| {
@@ -242,11 +266,13 @@ pub fn select_source(
     };
     let mut candidates = list_candidates(opener, config, cluster_ids)?;
     let skipped_cluster_ids = remove_incomplete_candidates(&mut candidates)?;
-    let starts_later = |candidate: &&Candidate| {
-        let start = candidate.restore.as_ref().map(|restore| restore.source_time);
-        time.is_some() && time <= start && candidates.iter().any(|other| candidate.succeeds(other))
-    };
-    let started: Vec<_> = candidates.iter().filter(|candidate| !starts_later(candidate)).collect();
+    let mut started = Vec::new();
+    for candidate in &candidates {
+        let time = time.filter(|_| candidates.iter().any(|other| candidate.succeeds(other)));
+        if !time.map_or(Ok(false), |time| candidate.starts_after(time))? {
+            started.push(candidate);
+        }
+    }
     let mut current = started.clone();
     current.retain(|candidate| !started.iter().any(|other| other.succeeds(candidate)));
     match current[..] {
@@ -272,6 +298,82 @@ pub fn select_source(
             };
             let candidates = current.into_iter().map(describe).collect();
             Err(RestoreError::AmbiguousSource { url: config.url.clone(), candidates })
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::collections::BTreeMap;
+
+    use tailfold_protocol::backup::Period;
+    use tailfold_storage::MemoryArchive;
+
+    use super::*;
+    use crate::batch::{BatchHeader, CheckpointRef, encode_batch};
+
+    const SECOND_US: i64 = 1_000_000;
+
+    struct MemoryOpener(BTreeMap<&'static str, Arc<MemoryArchive>>);
+
+    impl ArchiveOpener for MemoryOpener {
+        fn open_archive(
+            &self,
+            _: &ArchiveConfig,
+            prefix: &str,
+        ) -> Result<Arc<dyn Archive>, StorageError> {
+            Ok(self.0[prefix].clone())
+        }
+    }
+
+    /// The backup of "old" ends at `source_time_s`. "new" was restored from it as of 20 s, and ran
+    /// from 100 s to 200 s. Returns the id of the source for each of `times_s`.
+    fn select_cluster_ids(source_time_s: i64, times_s: &[i64]) -> Vec<String> {
+        let archives = [CATALOG_PREFIX, "old", "new"].map(|prefix| (prefix, Arc::default()));
+        let (opener, config) = (Arc::new(MemoryOpener(archives.into())), ArchiveConfig::default());
+        let create_source =
+            |id: &str| RestoreSource { cluster_id: id.to_owned(), archive: config.clone() };
+        let restore = RestoreConfig {
+            time: Timestamp(20 * SECOND_US),
+            source_time: Timestamp(source_time_s * SECOND_US),
+            sources: vec![create_source("old")],
+        };
+        for (id, restore, times_us) in [
+            ("old", None, [10 * SECOND_US, 30 * SECOND_US, source_time_s * SECOND_US]),
+            ("new", Some(restore), [20 * SECOND_US + 1, 100 * SECOND_US, 200 * SECOND_US]),
+        ] {
+            let chain = Chain { archive: &*opener.0[id], group: GroupId::METADATA };
+            Registration { opener: opener.clone(), cluster: create_source(id), restore }
+                .write_objects(chain.archive, 0)
+                .unwrap();
+            let start = Timestamp(times_us[0]);
+            for (number, time) in (0..).zip(times_us.map(Timestamp)) {
+                let header = BatchHeader {
+                    number,
+                    time,
+                    checkpoint: Some(CheckpointRef { number: 0, time: start, first_batch: 0 }),
+                    restorable_period: Some(Period { start, end: time }),
+                    ..BatchHeader::default()
+                };
+                let object = encode_batch(&header, &[]);
+                chain.archive.insert_object(&chain.get_batch_name(number), object).unwrap();
+            }
+        }
+        let select_cluster_id = |time_s: &i64| {
+            let time = Some(Timestamp(time_s * SECOND_US));
+            select_source(&*opener, &config, None, time).unwrap().sources.remove(0).cluster_id
+        };
+        times_s.iter().map(select_cluster_id).collect()
+    }
+
+    #[test]
+    fn a_source_with_a_future_time_is_selected_only_before_its_successor_started() {
+        for source_time_s in [50, 86_400] {
+            assert_eq!(
+                select_cluster_ids(source_time_s, &[15, 25, 50, 100, 150, 250]),
+                ["old", "old", "old", "new", "new", "new"],
+                "source_time_s={source_time_s}"
+            );
         }
     }
 }
