@@ -8,7 +8,7 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use tailfold_protocol::{
     LogIndex, Timestamp,
-    backup::Period,
+    backup::{MAX_AWAITED_TIME_LEAD, Period},
     codec::{decode_value, encode_into},
     replication::{LogEntry, LogPosition},
 };
@@ -70,9 +70,9 @@ pub(crate) struct BatchHeader {
     /// A time that the backups of all groups had reached before this upload.
     #[serde(default, with = "tailfold_protocol::version::since_v4")]
     pub common_end: Option<Timestamp>,
-    /// Whether another group's time was over `MAX_AWAITED_TIME_LEAD` ahead of this group and its clocks.
+    /// A time of another group that is over `MAX_AWAITED_TIME_LEAD` ahead of this group and its clocks.
     #[serde(default, with = "tailfold_protocol::version::since_v4")]
-    pub precedes_future_group: bool,
+    pub future_group_time: Option<Timestamp>,
 }
 
 impl BatchHeader {
@@ -103,7 +103,7 @@ impl BatchHeader {
             override_count,
             history_ids: previous.and_then(|batch| batch.history_ids),
             common_end: None,
-            precedes_future_group: false,
+            future_group_time: previous.and_then(|batch| batch.future_group_time),
         };
         if let Some(checkpoint) = header.get_base_checkpoint() {
             let was_restorable =
@@ -114,6 +114,13 @@ impl BatchHeader {
             header.restorable_period = Some(Period { start, end: time });
         }
         header
+    }
+
+    /// Keeps the previous batch's `future_group_time` until `own_time` nears it, because a restart
+    /// while that group is down resets `cluster_time`.
+    pub fn record_cluster_time(&mut self, cluster_time: Timestamp, own_time: Timestamp) {
+        self.future_group_time = (self.future_group_time.max(Some(cluster_time)))
+            .filter(|time| time.duration_since(own_time) > MAX_AWAITED_TIME_LEAD);
     }
 
     /// Returns the checkpoint from which a replay reaches the end of this batch.

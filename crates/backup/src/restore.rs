@@ -275,7 +275,7 @@ impl RestorePlan {
         }
         // A group that has only stopped uploading is behind the latest one too.
         let precedes_future_group = |Coverage { last, .. }: &Coverage<'_>| {
-            last.precedes_future_group
+            last.future_group_time.is_some()
                 && source_time.duration_since(last.time) > MAX_AWAITED_TIME_LEAD
         };
         if requested_time.is_none() && coverages.iter().any(precedes_future_group) {
@@ -415,6 +415,7 @@ impl<'a> GroupRestore<'a> {
 mod tests {
     use super::*;
     use crate::{batch::encode_batch, object::ObjectRequests};
+    use tailfold_protocol::replication::{EntryKind, LogEntry};
     use tailfold_storage::MemoryArchive;
 
     #[test]
@@ -497,7 +498,8 @@ mod tests {
                 time,
                 checkpoint: Some(CheckpointRef { number: 0, time: Timestamp(5), first_batch: 0 }),
                 restorable_period: Some(Period { start: Timestamp(5), end: time }),
-                precedes_future_group: precedes_future_group && time < FUTURE_TIME,
+                future_group_time: (precedes_future_group && time < FUTURE_TIME)
+                    .then_some(FUTURE_TIME),
                 ..BatchHeader::default()
             };
             let object = encode_batch(&header, &[]);
@@ -518,6 +520,27 @@ mod tests {
         assert!(error.contains(&format!("--restore-time {}", Timestamp(10))), "{error}");
         assert_eq!(plan_restore(true, Some(Timestamp(10))).unwrap(), Timestamp(10));
         assert_eq!(plan_restore(false, None).unwrap(), Timestamp(10));
+    }
+
+    #[test]
+    fn a_batch_keeps_a_future_time_that_a_restart_has_removed_from_memory() {
+        let mut previous = None;
+        for (cluster_time, time, expected_time) in [
+            (FUTURE_TIME, Timestamp(10), Some(FUTURE_TIME)),
+            (Timestamp(20), Timestamp(20), Some(FUTURE_TIME)),
+            (FUTURE_TIME, FUTURE_TIME, None),
+        ] {
+            let entry = LogEntry {
+                term: Default::default(),
+                kind: EntryKind::Command,
+                data: Default::default(),
+            };
+            let last = StampedEntry { index: LogIndex::default(), time, entry };
+            let mut header = BatchHeader::new(0, previous, true, &last, None);
+            header.record_cluster_time(cluster_time, time);
+            assert_eq!(header.future_group_time, expected_time, "time={time}");
+            previous = Some(header);
+        }
     }
 
     #[test]

@@ -10,10 +10,7 @@ use std::{
 
 use tailfold_protocol::{
     GroupId, LogIndex, MonotonicTime, Now, Term, Timestamp,
-    backup::{
-        BackupRequest, BackupStatus, DamagedObject, MAX_AWAITED_TIME_LEAD, Period,
-        REPLACED_HISTORY_ERROR,
-    },
+    backup::{BackupRequest, BackupStatus, DamagedObject, Period, REPLACED_HISTORY_ERROR},
     history::HistoryOrigin,
     memory::MemoryCharge,
     version::FormatVersion,
@@ -461,8 +458,7 @@ impl Uploader {
             let first_id = header.history_ids.map(|[first_id, _]| first_id);
             header.history_ids = start.id.map(|id| [first_id.unwrap_or(id), id]);
             header.common_end = node.lock_state().common_period.get_end();
-            let lag = tick.cluster_time.duration_since(latest.time.max(tick.clock_time));
-            header.precedes_future_group = lag > MAX_AWAITED_TIME_LEAD;
+            header.record_cluster_time(tick.cluster_time, latest.time.max(tick.clock_time));
         }
         self.maintenance.record_entries(entries.iter().map(StampedEntry::get_size_bytes).sum());
         // Otherwise the node's probe suffices.
