@@ -367,6 +367,21 @@ mod tests {
     }
 
     #[test]
+    #[should_panic(expected = "no copy of the index is intact")]
+    fn a_new_leader_continues_a_backup_with_two_damaged_copies_of_the_index() {
+        let archive = tailfold_storage::MemoryArchive::default();
+        let chain = Chain { archive: &archive, group: GroupId(0) };
+        let batch = crate::batch::encode_batch(&BatchHeader::default(), &[]);
+        chain.archive.insert_object(&chain.get_batch_name(0), batch).unwrap();
+        for name in chain.list_index_names() {
+            chain.archive.insert_object(&name, bytes::Bytes::from_static(b"damaged")).unwrap();
+        }
+        let start = HistoryStart { id: None, time: Timestamp(0), override_count: 0 };
+        let end = chain.find_end_from(0, start).unwrap_or_else(|error| panic!("{error}"));
+        assert_eq!(end.batch_count, 1);
+    }
+
+    #[test]
     fn counts_objects_beyond_a_gap_that_is_shorter_than_their_number() {
         for lost_count in 1..=128 {
             let count = 2 * lost_count;
