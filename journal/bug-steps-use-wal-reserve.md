@@ -13,7 +13,7 @@ no leader and answered no read until space returned. Release 0.3 does the same.
 
 **A burst still used the reserve.** Nodes noticed that state within about 0.3 s, and a quiet node's spare files have 1 MiB each. The WAL now
 keeps an overflow file of 32 MiB, which it starts only after a write has failed for lack of space. From that write on, the node reports the
-full disk with every batch, until it has space for another file. On disk it is an ordinary spare, so the format is unchanged.
+full disk with every batch, until it can create another overflow file. On disk it is an ordinary spare, so the format is unchanged.
 
 It costs 32 MiB on each log node. At first, [a node without it processed nothing](bug-missing-overflow-file-stops-steps.md).
 

@@ -184,6 +184,7 @@ impl Committer {
         let Some(file) = index.overflow_file.take_if(|_| !self.has_failed_frame) else {
             return false;
         };
+        index.has_used_overflow_file = true;
         shared.is_overflow_missing.store(true, Ordering::Relaxed);
         if let Some(undersized) = self.next_file.replace(file) {
             index.add_spare(WalFile { has_retired_frames: true, ..undersized });

@@ -75,6 +75,7 @@ pub(super) struct Index {
     pub spares: Vec<WalFile>,
     /// Used only for a frame that does not fit on the disk otherwise.
     pub overflow_file: Option<WalFile>,
+    pub has_used_overflow_file: bool,
     /// The newest retained file that is known to be damaged.
     pub damaged_sequence: Option<u64>,
     /// The newest retained file that must be retired for its age.

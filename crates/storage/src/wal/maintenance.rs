@@ -222,7 +222,8 @@ fn apply_pool_change(
         Some(_) => file.is_some(),
         None => has_space_for_file(config.min_file_size_bytes, available_bytes),
     };
-    if can_grow {
+    // After a use, the next burst would take the reserve, so only another overflow file suffices.
+    if (is_overflow && file.is_some()) || (can_grow && !index.has_used_overflow_file) {
         shared.is_overflow_missing.store(false, Ordering::Relaxed);
     }
     if is_overflow {

@@ -360,13 +360,19 @@ fn is_not_out_of_space_if_only_the_overflow_file_does_not_fit() {
 }
 
 #[test]
-fn resumes_after_using_the_overflow_file_although_spares_take_the_new_space() {
-    for available_bytes in [OVERFLOW_BYTES / 2, 2 * OVERFLOW_BYTES] {
+fn resumes_after_using_the_overflow_file_only_with_another_one() {
+    for (available_bytes, is_out_of_space) in
+        [(OVERFLOW_BYTES / 2, true), (16 * OVERFLOW_BYTES, false)]
+    {
         let (disk, mut harness) = require_vote_after_entry(OVERFLOW_BYTES / 2);
         assert!(harness.wal.is_out_of_space());
         disk.set_capacity_bytes(Some(disk.get_used_bytes() + available_bytes as u64));
         harness.advance_time(1).unwrap();
-        assert!(!harness.wal.is_out_of_space(), "available_bytes={available_bytes}");
+        assert_eq!(
+            harness.wal.is_out_of_space(),
+            is_out_of_space,
+            "available_bytes={available_bytes}"
+        );
     }
 }
 
