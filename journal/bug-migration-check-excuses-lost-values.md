@@ -54,3 +54,8 @@ a nested field adds an import and an export, and one that converts values adds t
 `another_variant_of_an_enum_is_a_loss`, `a_dropped_entry_of_any_map_that_the_target_imports_is_a_loss`,
 `another_value_of_another_type_is_a_loss_unless_the_source_reads_it`, `a_tie_behind_a_sorted_export_is_no_loss`,
 `a_default_of_another_type_is_no_loss`, `an_entry_that_an_allow_list_drops_is_a_loss`, `a_setting_below_the_name_of_a_version_is_no_version`.
+
+**Two corrections**, after a model's independent test. Passing every change from one default to another of another type lost a limit of 500 that
+became "100.00", so a default with a digit other than 0 is probed again; a lenient import of 500 as "500.00" therefore pauses. And a version
+at `/version/number` or `/schema/revision` paused. The tests are `another_default_amount_of_another_type_is_a_loss` and
+`a_setting_below_the_name_of_a_version_is_no_version`.

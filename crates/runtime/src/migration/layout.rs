@@ -29,7 +29,8 @@ impl LayoutVersions {
     /// Returns whether `change` replaces a version of this module by one of `other`.
     pub(super) fn is_version_change(&self, change: &LostValue, other: &Self) -> bool {
         let is_component = |name: &&str| {
-            matches!(*name, "major" | "minor" | "patch") || name.parse::<usize>().is_ok()
+            matches!(*name, "major" | "minor" | "patch" | "number" | "revision")
+                || name.parse::<usize>().is_ok()
         };
         change.path.rsplit('/').find(|name| !is_component(name)).is_some_and(is_version_name)
             && self.contains_value(&change.path, Some(&change.before))
@@ -43,7 +44,11 @@ impl LayoutVersions {
             serde_json::from_str::<Value>(value.get()).is_ok_and(|value| value == *initial)
         };
         let was_default = match self.initial.pointer(path) {
-            Some(initial) => is_equal(change.before, initial),
+            // An amount has a meaning of its own, which the other default need not have.
+            Some(initial) => {
+                is_equal(change.before, initial)
+                    && !change.before.get().contains(|character| matches!(character, '1'..='9'))
+            }
             None => is_reset(change.before.get(), None),
         };
         was_default

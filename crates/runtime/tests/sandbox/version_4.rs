@@ -607,11 +607,20 @@ fn a_default_of_another_type_is_no_loss() {
 }
 
 #[test]
+fn another_default_amount_of_another_type_is_a_loss() {
+    let [before, after] = [r#"{"limit":500}"#, r#"{"limit":"100.00"}"#];
+    let [source, target] = [before, after].map(|state| (state, Import::Constant(state)));
+    assert_eq!(migrate_texts(before, source, target), build_verdict(Some("/limit")));
+}
+
+#[test]
 fn a_setting_below_the_name_of_a_version_is_no_version() {
     for (before, expected_path) in [
         (r#"{"format":{"decimals":2}}"#, Some("/format/decimals")),
         (r#"{"format":{"version":2}}"#, None),
         (r#"{"version":{"major":2}}"#, None),
+        (r#"{"version":{"number":2}}"#, None),
+        (r#"{"schema":{"revision":2}}"#, None),
         (r#"{"version":[2,0]}"#, None),
     ] {
         let after = before.replace('2', "3");
