@@ -361,8 +361,7 @@ impl Lane {
         LaneStatus {
             queued_bytes: connections.map(|id| network.get_queued_bytes(id) as u64).sum(),
             has_failed_data_disk: self.has_failed_data_disk()
-                || (self.replicas.values().any(Replica::has_stalled_store)
-                    && !self.state.info.node.is_disk_full()),
+                || self.replicas.values().any(Replica::has_stalled_store),
             degradations: self.state.peers.monitor.list_degradations(),
             versions: self.versions.build_status(),
             available_disk_bytes: self.state.info.node.get_available_bytes(),

@@ -320,7 +320,11 @@ impl Replica {
         }
         self.apply_pacing.tick();
         self.apply_stall.tick(&self.raft);
-        self.store_health.tick(self.host.get_store(), lane.has_unstored_application());
+        self.store_health.tick(
+            self.host.get_store(),
+            lane.has_unstored_application(),
+            lane.node.is_disk_full(),
+        );
         self.tail_retention.tick(&self.raft, peers);
         self.membership.tick(&mut self.raft, lane, peers);
         for node in self.membership.list_nodes_to_notify(&self.raft, lane) {

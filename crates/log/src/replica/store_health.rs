@@ -14,7 +14,7 @@ const STALL_TICKS: u64 = 15 * TICKS_PER_SECOND;
 
 impl super::Replica {
     pub fn has_stalled_store(&self) -> bool {
-        self.store_health.flush_wait_ticks >= STALL_TICKS
+        self.store_health.stall_ticks >= STALL_TICKS
     }
 }
 
@@ -22,16 +22,19 @@ impl super::Replica {
 pub struct StoreHealth {
     durable_index: LogIndex,
     flush_wait_ticks: u64,
+    /// The part of `flush_wait_ticks` since the disk was last full.
+    stall_ticks: u64,
     impaired_ticks: u64,
 }
 
 impl StoreHealth {
     /// `has_unstored_application` says that the cluster map waits for the same disk, like a checkpoint.
-    pub fn tick(&mut self, store: &GroupStore, has_unstored_application: bool) {
+    pub fn tick(&mut self, store: &GroupStore, has_unstored_application: bool, is_disk_full: bool) {
         let previous_index = std::mem::replace(&mut self.durable_index, store.get_durable_index());
         let is_waiting = has_unstored_application
             || store.has_pending_checkpoint() && previous_index == self.durable_index;
         self.flush_wait_ticks = if is_waiting { self.flush_wait_ticks + 1 } else { 0 };
+        self.stall_ticks = if is_waiting && !is_disk_full { self.stall_ticks + 1 } else { 0 };
         self.impaired_ticks = if self.is_impaired(store) { self.impaired_ticks + 1 } else { 0 };
     }
 

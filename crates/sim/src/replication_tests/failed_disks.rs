@@ -117,6 +117,24 @@ fn a_node_reports_a_store_that_completes_no_checkpoint_until_it_works_again() {
 }
 
 #[test]
+fn the_wait_on_a_full_disk_counts_as_no_failure() {
+    run_scenario(3, 3, |simulation, nodes| {
+        simulation.disable_log_tails(nodes)?;
+        fail_store(simulation, nodes[1], EIO);
+        simulation.require_append_latency(20 * SECOND, 8_000)?;
+        for (capacity_bytes, duration, expected) in
+            [(Some(0), 20 * SECOND, false), (None, 8 * SECOND, false), (None, 15 * SECOND, true)]
+        {
+            simulation.world.get_host(nodes[1]).disk.set_capacity_bytes(capacity_bytes);
+            simulation.run_for(duration)?;
+            assert_eq!(simulation.fetch_lane_status(nodes[1])?.has_failed_data_disk, expected);
+        }
+        simulation.world.get_host(nodes[1]).disk.resume();
+        simulation.require_convergence()
+    });
+}
+
+#[test]
 fn a_node_reports_that_it_cannot_store_the_cluster_map() {
     run_scenario(3, 3, |simulation, nodes| {
         fail_cluster_map(simulation, nodes[1]);
