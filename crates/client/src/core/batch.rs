@@ -91,6 +91,8 @@ pub(super) struct Batch {
     pub(super) sent_at: MonotonicTime,
     /// The latest transmission, until it is answered.
     pub(super) request_id: Option<RequestId>,
+    /// The earlier transmissions in this session that were unanswered when the batch was resent.
+    pub(super) earlier_request_ids: Vec<RequestId>,
     /// The answer to the latest transmission, until all earlier batches are answered.
     pub(super) response: Option<Result<AppendResult, Error>>,
     /// An earlier transmission was not refused.
@@ -150,6 +152,7 @@ impl Batch {
             record_count,
             sent_at: MonotonicTime(0),
             request_id: None,
+            earlier_request_ids: Vec::new(),
             response: None,
             may_be_saved: false,
         })
@@ -170,6 +173,10 @@ impl Batch {
 
     fn count_awaited_records(&self) -> usize {
         self.appends.iter().map(|queued| queued.append.record_count).sum()
+    }
+
+    pub(super) fn has_request(&self, id: RequestId) -> bool {
+        self.request_id == Some(id) || self.earlier_request_ids.contains(&id)
     }
 
     pub(super) fn is_outcome_unknown(&self) -> bool {

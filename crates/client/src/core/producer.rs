@@ -10,6 +10,8 @@
 //! - A batch keeps its session and sequence while any transmission of it may have been saved.
 //! - `NotSaved` is reported only if every transmission of the batch, or of an earlier batch of the
 //!   session, was refused. The session is then abandoned, so the gap is never filled.
+//! - A success counts for any transmission in the session, since a commit can outlast each timeout.
+//!   A refusal counts only for the latest one.
 //! - An append whose `failure_flag` is set is not sent.
 //! - An append's timeout fails no other append. If it may be saved, its batch is resent until every
 //!   batch has expired, so that later ones get their results.
@@ -56,6 +58,8 @@ pub(super) struct ShardProducer {
     shard: GroupId,
     stops_at_conflict: bool,
     session: Session,
+    /// The unanswered requests for a session before the latest one. Empty while a session is open.
+    earlier_opening_ids: Vec<RequestId>,
     queue: AppendQueue,
     batches: VecDeque<Batch>,
     /// The first `sent_count` batches were sent to `destination`.
@@ -76,6 +80,7 @@ impl ShardProducer {
             shard,
             stops_at_conflict,
             session: Session::Closed,
+            earlier_opening_ids: Vec::new(),
             queue: VecDeque::new(),
             batches: VecDeque::new(),
             sent_count: 0,
@@ -102,7 +107,8 @@ impl ShardProducer {
 
     pub(super) fn has_request(&self, id: RequestId) -> bool {
         matches!(self.session, Session::Opening(request_id) if request_id == id)
-            || self.batches.iter().any(|batch| batch.request_id == Some(id))
+            || self.earlier_opening_ids.contains(&id)
+            || self.batches.iter().any(|batch| batch.has_request(id))
     }
 
     pub(super) fn handle_response(
@@ -112,21 +118,31 @@ impl ShardProducer {
         id: RequestId,
         result: Result<Response, Error>,
     ) {
-        if matches!(self.session, Session::Opening(request_id) if request_id == id) {
+        let is_earlier_opening = self.earlier_opening_ids.contains(&id);
+        if is_earlier_opening && result.is_err() {
+            return self.earlier_opening_ids.retain(|earlier_id| *earlier_id != id);
+        }
+        if is_earlier_opening
+            || matches!(self.session, Session::Opening(request_id) if request_id == id)
+        {
             self.session = Session::Closed;
             match result {
                 Ok(Response::Shard(ShardResponse::Producer(producer))) => {
                     self.session = Session::Open { producer, first_sequence: 0 };
+                    self.earlier_opening_ids.clear();
                 }
                 Ok(_) => self.handle_refusal(context, describe_wrong_response("Producer")),
                 Err(error) => self.handle_refusal(context, error),
             }
             return;
         }
-        let Some(batch) = self.batches.iter_mut().find(|batch| batch.request_id == Some(id)) else {
+        let Some(batch) = self.batches.iter_mut().find(|batch| batch.has_request(id)) else {
             return;
         };
         let response = result.and_then(|response| batch.check_response(response));
+        if response.is_err() && batch.request_id != Some(id) {
+            return batch.earlier_request_ids.retain(|earlier_id| *earlier_id != id);
+        }
         batch.may_be_saved |= matches!(response, Ok(_) | Err(Error::OutcomeUnknown(_)));
         (batch.request_id, batch.response) = (None, Some(response));
         self.progress_time = context.now;
@@ -194,6 +210,7 @@ impl ShardProducer {
         (self.session, self.sent_count) = (Session::Closed, 0);
         for batch in &mut self.batches {
             (batch.request_id, batch.response, batch.may_be_saved) = (None, None, false);
+            batch.earlier_request_ids.clear();
         }
     }
 
@@ -339,6 +356,7 @@ impl ShardProducer {
             append.sequence = first_sequence + self.sent_count as u64;
             append.first_unacknowledged_sequence = first_sequence;
             batch.may_be_saved = batch.is_outcome_unknown();
+            batch.earlier_request_ids.extend(batch.request_id);
             let id =
                 context.send_request(destination, Owner::Producer(self.shard), &mut batch.message);
             (batch.request_id, batch.response, batch.sent_at) = (Some(id), None, now);
@@ -371,7 +389,8 @@ impl ShardProducer {
 
     fn restart_transmissions(&mut self) {
         self.sent_count = 0;
-        if let Session::Opening(_) = self.session {
+        if let Session::Opening(id) = self.session {
+            self.earlier_opening_ids.push(id);
             self.session = Session::Closed;
         }
     }

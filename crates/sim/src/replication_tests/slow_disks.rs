@@ -52,3 +52,36 @@ fn a_recovery_waits_for_the_slowest_disk() {
 fn a_recovery_beside_surviving_voters_waits_for_the_slowest_disk() {
     require_recovery_with_slow_disk(2);
 }
+
+/// A commit can wait for two writes, which exceeds the client's timeout for one transmission.
+#[test]
+fn appends_are_acknowledged_although_each_commit_takes_seconds() {
+    for latency_ms in [2_200, 3_200] {
+        run_scenario(3, 3, |simulation, nodes| {
+            for node in nodes {
+                simulation.world.get_host(*node).added_write_latency =
+                    Duration::from_millis(latency_ms);
+            }
+            let mut oldest_pending_id = simulation.history.appends.len();
+            let mut progress_time = simulation.world.scheduler.now;
+            for _ in 0..450 {
+                simulation.append_inputs(Traffic::CLIENTS[0], 0, &[Behavior::EmitOnce]);
+                simulation.run_for(SECOND / 10)?;
+                let now = simulation.world.scheduler.now;
+                while (simulation.history.appends.get(oldest_pending_id))
+                    .is_some_and(|append| append.state == AppendState::Acknowledged)
+                {
+                    (oldest_pending_id, progress_time) = (oldest_pending_id + 1, now);
+                }
+                assert!(
+                    now.duration_since(progress_time) <= 15 * SECOND,
+                    "no append was acknowledged for 15 s with latency_ms={latency_ms}"
+                );
+            }
+            for node in nodes {
+                simulation.world.get_host(*node).added_write_latency = Duration::ZERO;
+            }
+            Ok(())
+        });
+    }
+}
