@@ -17,6 +17,7 @@ still lose its first attempt.
 
 **Limit.** One append can still wait for over 15 s on such disks, while earlier ones are acknowledged. The likely cause is that the leader
 refuses its queue after 2 s, and the producer's window restarts from 1.
+`each_append_is_acknowledged_in_time_although_each_commit_takes_seconds` is the expected failure.
 
 **Test.** `appends_are_acknowledged_although_each_commit_takes_seconds`. Without the fix, it fails with writes of 3.2 s, but not of 2.2 s.
 With real processes and 2.2 s, the longest interval without a completed call is now 6.6 s in 7 runs.

@@ -53,9 +53,11 @@ fn a_recovery_beside_surviving_voters_waits_for_the_slowest_disk() {
     require_recovery_with_slow_disk(2);
 }
 
-/// A commit can wait for two writes, which exceeds the client's timeout for one transmission.
-#[test]
-fn appends_are_acknowledged_although_each_commit_takes_seconds() {
+const APPEND_INTERVAL: Duration = Duration::from_millis(100);
+
+/// Appends for 45 s while a commit can wait for two writes, which exceeds the client's timeout for one
+/// transmission. `check_waits` gets the time since the last acknowledgement, and the oldest pending append's age.
+fn append_on_slow_disks(check_waits: fn(Duration, Duration)) {
     for latency_ms in [2_200, 3_200] {
         run_scenario(3, 3, |simulation, nodes| {
             for node in nodes {
@@ -66,16 +68,17 @@ fn appends_are_acknowledged_although_each_commit_takes_seconds() {
             let mut progress_time = simulation.world.scheduler.now;
             for _ in 0..450 {
                 simulation.append_inputs(Traffic::CLIENTS[0], 0, &[Behavior::EmitOnce]);
-                simulation.run_for(SECOND / 10)?;
+                simulation.run_for(APPEND_INTERVAL)?;
                 let now = simulation.world.scheduler.now;
                 while (simulation.history.appends.get(oldest_pending_id))
                     .is_some_and(|append| append.state == AppendState::Acknowledged)
                 {
                     (oldest_pending_id, progress_time) = (oldest_pending_id + 1, now);
                 }
-                assert!(
-                    now.duration_since(progress_time) <= 15 * SECOND,
-                    "no append was acknowledged for 15 s with latency_ms={latency_ms}"
+                let pending_count = simulation.history.appends.len() - oldest_pending_id;
+                check_waits(
+                    now.duration_since(progress_time),
+                    APPEND_INTERVAL * pending_count as u32,
                 );
             }
             for node in nodes {
@@ -84,4 +87,16 @@ fn appends_are_acknowledged_although_each_commit_takes_seconds() {
             Ok(())
         });
     }
+}
+
+#[test]
+fn appends_are_acknowledged_although_each_commit_takes_seconds() {
+    append_on_slow_disks(|gap, _| assert!(gap <= 15 * SECOND, "no acknowledgement for {gap:?}"));
+}
+
+/// A known issue.
+#[test]
+#[should_panic(expected = "an append has waited for")]
+fn each_append_is_acknowledged_in_time_although_each_commit_takes_seconds() {
+    append_on_slow_disks(|_, age| assert!(age <= 15 * SECOND, "an append has waited for {age:?}"));
 }
