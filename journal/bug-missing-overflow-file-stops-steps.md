@@ -7,10 +7,11 @@
 **Cause.** The WAL counted as out of space until it had an overflow file, whose creation needs 64 MiB. Spares are created first, so they could also take
 the space that an operator had freed for it.
 
-**Fix.** For a node that started without the file, that state ends once the WAL creates any file, or has space for its smallest one. It still creates the overflow file once 64 MiB are free.
+**Fix.** A node that starts without the file is not in that state if it has space for its smallest file. It still creates the overflow file once 64 MiB are free.
 
 **What failed.** The first fix also ended the state after a use of the file. A model's independent test then freed 4 to 50 MiB during a backlog:
 the steps resumed and took the reserve, and a restart left the shard without a leader. After a use, only another overflow file ends it.
+A restart forgot the use, so a start without space for any file counts as one; see `a_restart_on_a_full_disk_still_needs_another_overflow_file`.
 
 **Cost.** Until then, a burst of steps can use the reserve, as in release 0.3.
 

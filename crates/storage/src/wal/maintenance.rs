@@ -137,7 +137,10 @@ pub(super) fn create_missing_overflow_file(shared: &Shared) -> Result<(), WalErr
     };
     shared.is_overflow_missing.store(true, Ordering::Relaxed);
     let file_number = shared.schedule.lock().allocate_file_number();
-    apply_pool_change(shared, change, file_number)
+    apply_pool_change(shared, change, file_number)?;
+    // Without space for any file, the previous process has probably used it.
+    shared.index.lock().has_used_overflow_file = shared.is_overflow_missing.load(Ordering::Relaxed);
+    Ok(())
 }
 
 /// A new file leaves at least its own size to other writers.

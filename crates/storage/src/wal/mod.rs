@@ -174,7 +174,7 @@ struct Shared {
     /// Set when a spare file was consumed, to start maintenance before its next deadline.
     needs_spare: AtomicBool,
     /// Whether the WAL has used its overflow file and not replaced it, or has started without one and
-    /// has had no space for any file since. Changed under the lock of `index`, or during recovery.
+    /// without space for any file. Changed under the lock of `index`, or during recovery.
     is_overflow_missing: AtomicBool,
     failure: OnceLock<WalError>,
 }

@@ -376,6 +376,16 @@ fn resumes_after_using_the_overflow_file_only_with_another_one() {
     }
 }
 
+#[test]
+fn a_restart_on_a_full_disk_still_needs_another_overflow_file() {
+    let (disk, _harness) = require_vote_after_entry(OVERFLOW_BYTES / 2);
+    disk.lose_power(1);
+    let mut harness = open_with_overflow_file(&disk).0;
+    disk.set_capacity_bytes(Some(disk.get_used_bytes() + OVERFLOW_BYTES as u64 / 2));
+    harness.advance_time(1).unwrap();
+    assert!(harness.wal.is_overflow_missing());
+}
+
 /// Known issue: batches become durable in order, so one that does not fit blocks every vote.
 #[test]
 #[should_panic(expected = "the vote waits for space")]
