@@ -57,5 +57,5 @@ a nested field adds an import and an export, and one that converts values adds t
 
 **Two corrections**, after a model's independent test. Passing every change from one default to another of another type lost a limit of 500 that
 became "100.00", so a default with a digit other than 0 is probed again; a lenient import of 500 as "500.00" therefore pauses. And a version
-at `/version/number` or `/schema/revision` paused. The tests are `another_default_amount_of_another_type_is_a_loss` and
+at `/version/number` or `/schema/revision` paused. Accepting `number` below any such name then lost a setting at `/format/number`. The tests are `another_default_amount_of_another_type_is_a_loss` and
 `a_setting_below_the_name_of_a_version_is_no_version`.

@@ -29,10 +29,18 @@ impl LayoutVersions {
     /// Returns whether `change` replaces a version of this module by one of `other`.
     pub(super) fn is_version_change(&self, change: &LostValue, other: &Self) -> bool {
         let is_component = |name: &&str| {
-            matches!(*name, "major" | "minor" | "patch" | "number" | "revision")
+            matches!(*name, "major" | "minor" | "patch" | "revision")
                 || name.parse::<usize>().is_ok()
         };
-        change.path.rsplit('/').find(|name| !is_component(name)).is_some_and(is_version_name)
+        // Below `format`, `number` is a setting.
+        let path = change
+            .path
+            .strip_suffix("/number")
+            .filter(|path| path.to_ascii_lowercase().ends_with("version"));
+        path.unwrap_or(&change.path)
+            .rsplit('/')
+            .find(|name| !is_component(name))
+            .is_some_and(is_version_name)
             && self.contains_value(&change.path, Some(&change.before))
             && other.contains_value(&change.path, change.after.as_ref())
     }

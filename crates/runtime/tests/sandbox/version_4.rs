@@ -617,6 +617,7 @@ fn another_default_amount_of_another_type_is_a_loss() {
 fn a_setting_below_the_name_of_a_version_is_no_version() {
     for (before, expected_path) in [
         (r#"{"format":{"decimals":2}}"#, Some("/format/decimals")),
+        (r#"{"format":{"number":2}}"#, Some("/format/number")),
         (r#"{"format":{"version":2}}"#, None),
         (r#"{"version":{"major":2}}"#, None),
         (r#"{"version":{"number":2}}"#, None),
