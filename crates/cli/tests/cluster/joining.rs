@@ -34,9 +34,15 @@ async fn agents_join_from_one_file_and_leave_after_a_stop_or_a_crash() -> Result
     ))
     .await?;
     run_json_command(&format!("certificates join-file {path}/join.json --cluster {path}")).await?;
-    let mut config = NodeConfig::load(&cluster.join("nodes/gateway-0"))?;
-    config.set_tuning("gateway", "joined_agent_timeout_s", 5);
-    config.save()?;
+    for node in ["log-0", "gateway-0"] {
+        let mut config = NodeConfig::load(&cluster.join("nodes").join(node))?;
+        // The default is an offset from the node's port, which no allocator has reserved.
+        config.metrics_address = Some(ports.allocate_address()?);
+        if node == "gateway-0" {
+            config.set_tuning("gateway", "joined_agent_timeout_s", 5);
+        }
+        config.save()?;
+    }
     let start = |arguments: String| spawn_process(BINARY, arguments.split(' '));
     let mut agents = Vec::new();
     for _ in 0..3 {
