@@ -17,10 +17,12 @@ const DELAY: Impairment = Impairment::Delay(Duration::from_millis(500));
 /// Delays the packets of `node` until the status names it and the busiest workload has left it.
 async fn delay_node(scenario: &Scenario<'_>, node: NodeId) -> anyhow::Result<()> {
     let expected_cause = format!("{node} is degraded");
-    let is_named = async || {
+    let find_cause = async || {
         let report = fetch_cluster_report(&scenario.recorder.client).await.unwrap();
-        report.problems.iter().any(|problem| problem.cause.starts_with(&expected_cause))
+        let mut causes = report.problems.into_iter().map(|problem| problem.cause);
+        causes.find(|cause| cause.starts_with(&expected_cause))
     };
+    let is_named = async || find_cause().await.is_some();
     scenario.cluster.network.shaper.set_impairment(node, Some(DELAY));
     wait_until("the status names the node", async || is_named().await).await?;
     wait_until("the workload has left the node", async || {
@@ -30,7 +32,10 @@ async fn delay_node(scenario: &Scenario<'_>, node: NodeId) -> anyhow::Result<()>
     .await?;
     scenario.wait_for_progress().await?;
     scenario.cluster.network.shaper.set_impairment(node, None);
-    wait_until("the node has recovered", async || !is_named().await).await
+    match wait_until(&format!("{node} has recovered"), async || !is_named().await).await {
+        Err(error) => Err(error.context(format!("cause={:?}", find_cause().await))),
+        result => result,
+    }
 }
 
 #[tokio::test(flavor = "multi_thread")]
