@@ -95,7 +95,7 @@ pub(super) struct Batch {
     pub(super) earlier_request_ids: Vec<RequestId>,
     /// The answer to the latest transmission, until all earlier batches are answered.
     pub(super) response: Option<Result<AppendResult, Error>>,
-    /// An earlier transmission was not refused.
+    /// A transmission was answered with a success or an unknown outcome.
     pub(super) may_be_saved: bool,
 }
 
@@ -180,7 +180,7 @@ impl Batch {
     }
 
     pub(super) fn is_outcome_unknown(&self) -> bool {
-        self.may_be_saved || self.request_id.is_some()
+        self.may_be_saved || self.request_id.is_some() || !self.earlier_request_ids.is_empty()
     }
 
     pub(super) fn get_append(&mut self) -> &mut Append {

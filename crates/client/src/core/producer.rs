@@ -11,7 +11,7 @@
 //! - `NotSaved` is reported only if every transmission of the batch, or of an earlier batch of the
 //!   session, was refused. The session is then abandoned, so the gap is never filled.
 //! - A success counts for any transmission in the session, since a commit can outlast each timeout.
-//!   A refusal counts only for the latest one.
+//!   Only the refusal of the latest one causes a resend or a failure.
 //! - An append whose `failure_flag` is set is not sent.
 //! - An append's timeout fails no other append. If it may be saved, its batch is resent until every
 //!   batch has expired, so that later ones get their results.
@@ -140,10 +140,10 @@ impl ShardProducer {
             return;
         };
         let response = result.and_then(|response| batch.check_response(response));
+        batch.may_be_saved |= matches!(response, Ok(_) | Err(Error::OutcomeUnknown(_)));
         if response.is_err() && batch.request_id != Some(id) {
             return batch.earlier_request_ids.retain(|earlier_id| *earlier_id != id);
         }
-        batch.may_be_saved |= matches!(response, Ok(_) | Err(Error::OutcomeUnknown(_)));
         (batch.request_id, batch.response) = (None, Some(response));
         self.progress_time = context.now;
         // Responses to transmissions from before the last refusal wait for the resend.
@@ -355,7 +355,6 @@ impl ShardProducer {
             (append.producer, append.stops_at_conflict) = (producer, self.stops_at_conflict);
             append.sequence = first_sequence + self.sent_count as u64;
             append.first_unacknowledged_sequence = first_sequence;
-            batch.may_be_saved = batch.is_outcome_unknown();
             batch.earlier_request_ids.extend(batch.request_id);
             let id =
                 context.send_request(destination, Owner::Producer(self.shard), &mut batch.message);

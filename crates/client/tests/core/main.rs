@@ -155,6 +155,37 @@ fn a_refusal_is_not_saved_and_stops_only_its_own_producer() {
 }
 
 #[test]
+fn a_resent_batch_is_not_saved_once_each_transmission_is_refused() {
+    let mut model = start_model();
+    model.frozen_nodes[0] = true;
+    let result = submit_record(&mut model, b"second", None);
+    model.run_for(SHORT_TIME);
+    model.refusals.extend(vec![build_disk_full_error(); 1000]);
+    model.elect_leader(1, true);
+    model.run_for(SHORT_TIME);
+    assert!(result.try_recv().is_err(), "the first transmission is still unanswered");
+    model.frozen_nodes[0] = false;
+    model.run_for(TIMEOUT / 10);
+    assert_eq!(result.try_recv(), Ok(Err(AppendError::NotSaved(build_disk_full_error()))));
+}
+
+#[test]
+fn an_unknown_outcome_of_an_earlier_transmission_outlasts_later_refusals() {
+    let mut model = start_model();
+    model.frozen_nodes[0] = true;
+    let result = submit_record(&mut model, b"second", None);
+    model.run_for(SHORT_TIME);
+    model.elect_leader(0, true);
+    model.run_for(SHORT_TIME);
+    assert_eq!(model.count_unread_requests(), 2);
+    model.refusals.push_back(Error::OutcomeUnknown("model".into()));
+    model.refusals.extend(vec![build_disk_full_error(); 1000]);
+    model.frozen_nodes[0] = false;
+    model.run_for(TIMEOUT);
+    assert!(matches!(result.try_recv(), Ok(Err(AppendError::OutcomeUnknown(_)))));
+}
+
+#[test]
 fn a_timeout_after_a_transmission_is_an_unknown_outcome() {
     let mut model = start_model();
     model.frozen_nodes = [true; 3];

@@ -34,7 +34,15 @@ impl Leader {
             Request::ForwardMessages(delivery) => ShardRequest::DeliverMessages(delivery),
             _ => return Err(Error::InvalidRequest(format!("group {} is a shard", context.group))),
         };
-        check_request(context, state, &session, &request)?;
+        let admission = check_request(context, state, &session, &request);
+        // The retry of a saved batch needs no space, because its result is in the applied state.
+        if let (Err(Error::DiskFull { .. }), ShardRequest::Append(append)) = (&admission, &request)
+            && let Ok(Some(result)) = state.producers.check_sequence(append)
+        {
+            requester.send_shard_result(context, Ok(ShardResponse::Appended(result.clone())));
+            return Ok(());
+        }
+        admission?;
         let origin = (Some(requester), session.token_hash);
         let mut push_inputs = |command| self.proposals.push_inputs(context, state, command, origin);
         match request {

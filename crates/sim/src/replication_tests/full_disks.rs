@@ -2,7 +2,11 @@
 
 use std::path::Path;
 
-use tailfold_protocol::{InputOffset, cluster::GroupPlacement, shard::WorkloadQuery};
+use tailfold_protocol::{
+    InputOffset,
+    cluster::GroupPlacement,
+    shard::{Append, ShardRequest, ShardResponse, WorkloadQuery},
+};
 use tailfold_storage::fs::FileSystem;
 
 use super::*;
@@ -70,6 +74,37 @@ fn reads_of_the_current_time_leave_the_reserve_of_a_full_disk_to_other_work() {
         for _ in 0..100 {
             find_offset(simulation, None)?.unwrap();
         }
+        nodes
+            .iter()
+            .for_each(|node| simulation.world.get_host(*node).disk.set_capacity_bytes(None));
+        simulation.require_convergence()
+    });
+}
+
+#[test]
+fn the_retry_of_a_saved_batch_gets_its_result_on_full_disks() {
+    run_scenario(3, 3, |simulation, nodes| {
+        let send_request = |simulation: &mut Simulation, request| {
+            simulation.send_request(Recipient::Leader(SHARD), Request::Shard(request), 5 * SECOND)
+        };
+        let response = send_request(simulation, ShardRequest::OpenProducer)?;
+        let Ok(Response::Shard(ShardResponse::Producer(producer))) = response else {
+            panic!("{response:?}")
+        };
+        let send_batch = |simulation: &mut Simulation, sequence| {
+            let append = Append { producer, sequence, ..Default::default() };
+            let result = send_request(simulation, ShardRequest::Append(append))?;
+            Ok::<_, Violation>(result.map(|response| match response {
+                Response::Shard(ShardResponse::Appended(result)) => result,
+                other => panic!("{other:?}"),
+            }))
+        };
+        let original = send_batch(simulation, 0)?.unwrap();
+        nodes.iter().for_each(|node| fill_disk(simulation, *node));
+        simulation.run_for(3 * SECOND)?;
+        let result = send_batch(simulation, 1)?;
+        assert!(matches!(result, Err(Error::DiskFull { .. })), "{result:?}");
+        assert_eq!(send_batch(simulation, 0)?, Ok(original));
         nodes
             .iter()
             .for_each(|node| simulation.world.get_host(*node).disk.set_capacity_bytes(None));
