@@ -53,7 +53,7 @@ pub(crate) struct Health {
     pub is_suspected: bool,
     /// `None` until the agent has answered this leader.
     pub hedge_timeout: Option<AdaptiveTimeout>,
-    /// The measurement behind the latest probation, if its cause was slowness.
+    /// The latest slow measurement of the current probation, while the agent stays slow.
     pub degradation: Option<Degradation>,
     failure_count: u32,
     failed_at: MonotonicTime,

@@ -64,7 +64,8 @@ pub(crate) struct Channel {
     answer_times: (Duration, u32),
     /// The answer times of the last two answered batches.
     latest_answer_times: [Duration; 2],
-    pub slow_tick_count: u32,
+    /// One bit for each of the last eight ticks with an answer, set if it was slow. Bit 0 is the latest.
+    pub slow_ticks: u8,
     pub saturated_apps: Vec<AppId>,
     /// The tick of each application's latest `Notice::Busy`.
     pub busy_ticks: std::collections::BTreeMap<AppId, u32>,

@@ -21,6 +21,9 @@ use crate::{
 const SLOW_TICK_COUNT: u32 = 6;
 const MIN_SLOW_ANSWER_TIME: Duration = Duration::from_millis(10);
 const SLOW_ANSWER_FACTOR: u32 = 5;
+/// An agent on probation is slow while at least this many of its last eight ticks are. Each of those
+/// ticks measures a single probe, which any short pause can delay.
+const PROBATION_SLOW_TICK_COUNT: u32 = 4;
 
 /// Puts slow agents on probation, and keeps them there while they stay slow. Runs once per tick.
 ///
@@ -45,12 +48,17 @@ pub(crate) fn detect_slow_agents(context: &Context<'_>, agent_table: &mut AgentT
         let Some(delay) = answer_time else { continue };
         let is_slow = delay > limit.max(link.channel.iteration_cpu_time * SLOW_ANSWER_FACTOR)
             && link.channel.load.total < BUSY_LOAD;
-        link.channel.slow_tick_count = if is_slow { link.channel.slow_tick_count + 1 } else { 0 };
+        let slow_ticks = (link.channel.slow_ticks << 1) | u8::from(is_slow);
+        link.channel.slow_ticks = slow_ticks;
         let degradation =
             Degradation { node: link.node, kind: DegradationKind::Answers, delay, reference };
-        if is_slow && link.health.is_on_probation(now) {
-            link.health.record_slowness(now, degradation);
-        } else if link.channel.slow_tick_count >= SLOW_TICK_COUNT {
+        if link.health.is_on_probation(now) {
+            if slow_ticks.count_ones() < PROBATION_SLOW_TICK_COUNT {
+                link.health.degradation = None;
+            } else if is_slow {
+                link.health.record_slowness(now, degradation);
+            }
+        } else if slow_ticks.trailing_ones() >= SLOW_TICK_COUNT {
             tracing::warn!(shard = %agent_table.shard, agent = %link.node, ?delay, "the agent is slow");
             link.health.record_slowness(now, degradation);
             agent_table.counters.record_move("slow");

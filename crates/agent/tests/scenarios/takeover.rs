@@ -258,6 +258,37 @@ fn a_slow_agent_is_named_and_gets_no_workloads_until_it_recovers() {
     assert!(cluster.list_owners().contains(&owner));
 }
 
+/// Freezes `agent` for 40 ms around one tick of the dispatcher in each second, which delays a probe.
+fn delay_one_probe_per_second(cluster: &mut Cluster, agent: NodeId, duration_s: u32) {
+    cluster.run_load(495 - cluster.now.monotonic.0 / 1000 % 250);
+    freeze_periodically(cluster, agent, duration_s, (40, 960));
+}
+
+#[test]
+fn occasional_slow_answers_do_not_extend_a_probation() {
+    let (mut cluster, owner) = start_loaded(3, TakeoverPolicy::default());
+    freeze_periodically(&mut cluster, owner, 100, (43, 4));
+    assert_eq!(cluster.get_status().degradations[0].node, owner);
+    delay_one_probe_per_second(&mut cluster, owner, 5);
+    assert_eq!(cluster.get_status().degradations, []);
+    assert!(cluster.list_owners().contains(&owner));
+}
+
+#[test]
+fn an_agent_on_probation_for_failures_is_named_only_while_it_is_slow() {
+    let (mut cluster, owner) = start_loaded(3, TakeoverPolicy::default());
+    // Seven failures cause the longest probation.
+    freeze_periodically(&mut cluster, owner, 7, (900, 1500));
+    cluster.run_load(2000);
+    delay_one_probe_per_second(&mut cluster, owner, 1);
+    assert_eq!(cluster.get_status().degradations, []);
+    freeze_periodically(&mut cluster, owner, 100, (43, 4));
+    assert_eq!(cluster.get_status().degradations[0].node, owner);
+    cluster.run_load(2000);
+    assert_eq!(cluster.get_status().degradations, []);
+    assert!(!cluster.list_owners().contains(&owner), "the probation has ended");
+}
+
 #[test]
 fn an_agent_that_its_own_guests_delay_is_not_named() {
     fn read_cpu_time<const ITERATION_MS: u32>() -> Duration {
