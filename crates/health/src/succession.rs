@@ -47,6 +47,8 @@ struct Attempt {
 pub struct Succession {
     attempt: Option<Attempt>,
     next_deposition_at: MonotonicTime,
+    /// The earliest time at which another follower's pre-vote can advance `next_deposition_at`.
+    next_alignment_at: MonotonicTime,
 }
 
 fn get_pre_vote_interval(view: GroupView<'_>) -> Duration {
@@ -140,6 +142,13 @@ impl Succession {
     ) -> bool {
         let term = raft.get_term();
         let Some(attempt) = self.attempt.as_mut().filter(|attempt| attempt.term == term) else {
+            // Attempts that do not overlap fail, and would repeat with the same offset.
+            if matches!(&message.body, RaftBody::Vote(request) if request.kind == VoteKind::PreVote)
+                && (self.next_alignment_at..self.next_deposition_at).contains(&view.now)
+            {
+                self.next_deposition_at = view.now;
+                self.next_alignment_at = view.now + DEPOSITION_INTERVAL;
+            }
             return true;
         };
         if let RaftBody::Vote(request) = &message.body

@@ -105,6 +105,21 @@ fn a_leader_with_delayed_packets_is_replaced_once_and_named() {
 }
 
 #[test]
+fn followers_that_find_the_leader_slow_at_different_times_replace_it() {
+    for block_duration in [800 * MS, 1500 * MS] {
+        run_scenario(3, 3, |simulation, nodes| {
+            simulation.world.network.added_delays.insert(nodes[0], (60 * MS, 1.0));
+            simulation.block_paths(&nodes[1..2], &nodes[2..], true);
+            simulation.run_continuous_appends(block_duration)?;
+            simulation.heal_network();
+            simulation.run_continuous_appends(12 * SECOND)?;
+            assert_ne!(simulation.get_leader(), nodes[0]);
+            Ok(())
+        });
+    }
+}
+
+#[test]
 fn a_leader_with_frequent_retransmissions_is_replaced() {
     run_scenario(3, 3, |simulation, nodes| {
         simulation.world.network.added_delays.insert(nodes[0], (200 * MS, 0.05));
