@@ -114,11 +114,7 @@ pub async fn run_command(arguments: Arguments) -> anyhow::Result<()> {
         ),
         Command::Remove { node } => {
             if node.role == Role::Log {
-                let count = count_served_groups(&client.fetch_cluster_status().await, node);
-                ensure!(
-                    count == 0,
-                    "{node} is a replica of {count} groups; run `tailfold node drain {node}` first"
-                );
+                check_removal(&client, node, cluster.timeout).await?;
             }
             (Change::RemoveNode { node }, format!("Removed {node}. Stop its process."))
         }
@@ -200,6 +196,42 @@ fn count_led_groups(status: &ClusterStatus, node: NodeId) -> usize {
     status.list_leaders().filter(|(leader, _)| *leader == node).count()
 }
 
+/// Returns whether `status` has the answer of every group's leader. Otherwise any log node can hold a group's
+/// only data: the placement changes before the data moves, and a follower's voters can be outdated.
+fn has_every_leader(status: &ClusterStatus) -> bool {
+    let led_groups: BTreeSet<_> = status.list_leaders().map(|(_, replica)| replica.group).collect();
+    status.cluster_map.list_groups().all(|group| led_groups.contains(&group))
+}
+
+/// Returns whether `status` covers every group that `node` can serve.
+fn is_status_complete(status: &ClusterStatus, node: NodeId) -> bool {
+    status.shards.iter().all(Result::is_ok) && (node.role != Role::Log || has_every_leader(status))
+}
+
+/// Fails unless every group's leader shows within `timeout` that the log node `node` is not a voter.
+async fn check_removal(client: &Client, node: NodeId, timeout: Duration) -> anyhow::Result<()> {
+    let started_at = Instant::now();
+    loop {
+        let status = client.fetch_cluster_status().await;
+        let count = count_served_groups(&status, node);
+        ensure!(
+            count == 0,
+            "{node} is a replica of {count} groups; run `tailfold node drain {node}` first"
+        );
+        if has_every_leader(&status) {
+            return Ok(());
+        }
+        if started_at.elapsed() > timeout {
+            status.check_authorization()?;
+            bail!(
+                "a group's leader has not answered within {timeout:?}, so {node} may hold that group's \
+                 only data; follow `tailfold status`, and then repeat this command"
+            );
+        }
+        tokio::time::sleep(DRAIN_POLL_INTERVAL).await;
+    }
+}
+
 /// Returns whether a group must keep its replica on the log node `node` until another one starts. A group
 /// of more than three drops a dead node.
 fn lacks_spare_node(status: &ClusterStatus, node: NodeId) -> bool {
@@ -246,7 +278,7 @@ async fn wait_for_drain(
         } else {
             count_served_groups(&status, node)
         };
-        if count == 0 && status.shards.iter().all(Result::is_ok) {
+        if count == 0 && is_status_complete(&status, node) {
             break;
         }
         spinner.set_message(format!("Draining {node}: {count} groups remain"));
@@ -367,5 +399,29 @@ mod tests {
         assert_eq!(count_served_groups(&before_removal, create_node_id(0)), 1);
         let after_removal = create_status([(5, [0, 1, 2]), (9, [1, 2, 3])]);
         assert_eq!(count_served_groups(&after_removal, create_node_id(0)), 0);
+    }
+
+    #[test]
+    fn a_log_node_is_not_drained_until_the_leader_of_every_group_has_answered() {
+        let drained_node = create_node_id(3);
+        let mut status = create_status([(5, [0, 1, 2]), (5, [0, 1, 2])]);
+        let map = std::sync::Arc::make_mut(&mut status.cluster_map);
+        map.shards.push(map.metadata_group.clone());
+        let leader = create_node_id(0);
+        let replicas =
+            &mut status.log_nodes.get_mut(&leader).unwrap().as_mut().unwrap().lanes[0].replicas;
+        replicas[0].leader = Some(leader);
+        replicas.push(ReplicaStatus { group: GroupId(0), ..replicas[0].clone() });
+        assert!(is_status_complete(&status, drained_node));
+
+        for group_index in 0..2 {
+            let mut status = status.clone();
+            let answer = status.log_nodes.get_mut(&leader).unwrap().as_mut().unwrap();
+            answer.lanes[0].replicas[group_index].leader = None;
+            assert!(!is_status_complete(&status, drained_node));
+        }
+        status.log_nodes.clear();
+        assert!(!is_status_complete(&status, drained_node));
+        assert!(is_status_complete(&status, NodeId::new(Role::Agent, 0)));
     }
 }

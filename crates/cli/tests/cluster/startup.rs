@@ -7,7 +7,9 @@ use rustix::process::{Pid, Signal, kill_process};
 use tailfold_bench::{cluster::deploy_guest, guests::Guest};
 use tailfold_client::{Client, ClientConfig};
 use tailfold_cluster::{ClusterFile, LocalCluster, LocalOptions, PortAllocator};
-use tailfold_protocol::{AppId, NodeId, Role, records::AppendRecord};
+use tailfold_protocol::{
+    AppId, GroupId, NodeId, Role, cluster::GroupPlacement, metadata::Change, records::AppendRecord,
+};
 use tailfold_transport::{NodeConfig, files::read_json};
 use tokio::process::{Child, Command};
 
@@ -414,6 +416,43 @@ async fn a_drain_fails_while_its_only_spare_node_is_down() -> Result<()> {
         format!("{result:?}").contains("no running log node can take its replicas")
     };
     wait_until("the drain names the cause", has_failed).await
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_node_that_stops_during_its_drain_is_not_removed_with_the_only_data() -> Result<()> {
+    let _permit = acquire_cluster_permit().await;
+    let directory = tempfile::tempdir()?;
+    let path = directory.path().join("cluster");
+    let mut options =
+        LocalOptions { log_node_count: 2, agent_count: 1, ..LocalOptions::new(BINARY) };
+    (options.settings.shard_count, options.settings.lane_count) = (1, 1);
+    options.settings.replica_count = 1;
+    let mut cluster = tokio::task::block_in_place(|| LocalCluster::start(&path, options))?;
+    ensure!(process_input(&path).await? == 0);
+    let client = Client::connect(cluster.get_client_config()).await?;
+    let map = client.fetch_cluster_map().await?;
+    let (node, target) = (map.shards[0].replicas[0], map.metadata_group.replicas[0]);
+    ensure!(node != target, "{node} holds both groups");
+    cluster.kill_node(node)?;
+    // The controller makes the second change when a drain starts, before any data moves.
+    client.apply_change(Change::SetDraining { node, is_draining: true }, None).await?;
+    let placements = vec![(GroupId(0), GroupPlacement { replicas: vec![target] })];
+    client.apply_change(Change::SetPlacements(placements), None).await?;
+
+    let arguments = format!("node remove {node} --timeout 3s --cluster {}", path.display());
+    wait_until("the removal is refused", async || {
+        let error = run_json_command(&arguments).await.expect_err("the node was removed");
+        error.to_string().contains("may hold that group's only data")
+    })
+    .await?;
+
+    cluster.start_nodes()?;
+    let options = format!("{node} --timeout 60s --cluster {}", path.display());
+    run_json_command(&format!("node drain {options}")).await?;
+    cluster.kill_node(node)?;
+    run_json_command(&format!("node remove {options}")).await?;
+    ensure!(process_input(&path).await? == 1);
+    Ok(())
 }
 
 #[tokio::test(flavor = "multi_thread")]
