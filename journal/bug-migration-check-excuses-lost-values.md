@@ -59,3 +59,8 @@ a nested field adds an import and an export, and one that converts values adds t
 became "100.00", so a default with a digit other than 0 is probed again; a lenient import of 500 as "500.00" therefore pauses. And a version
 at `/version/number` or `/schema/revision` paused. Accepting `number` below any such name then lost a setting at `/format/number`. The tests are `another_default_amount_of_another_type_is_a_loss` and
 `a_setting_below_the_name_of_a_version_is_no_version`.
+
+**Three more**, after the next such test. All conversions in a map's entries shared one probe, so a real conversion hid another field's lost
+default. Each name in an entry now has its own probe, up to 16, because the names can be the keys of a nested map; later ones still share
+one. `/schema/number` and a version that changes its type paused, as regressions of the two corrections. The tests are
+`a_conversion_in_an_entry_hides_no_loss_of_another_field` and `a_version_of_another_type_is_no_loss`.

@@ -18,3 +18,7 @@ last 64 time gaps, because a receipt had been awaited for seconds. From format v
 horizon, at 16 bytes for each election. The endpoint also reads the input and compares its timestamp. A mismatch gets 400
 and not `history_lost`, because a caller that has rounded the timestamp must not resend a saved record. The tests are
 `refuses_a_lost_receipt_until_it_precedes_the_horizon` and `a_result_requires_the_timestamp_of_its_input`.
+
+A later test of the clients truncated a timestamp to seconds just after an outage. It then lay in a time gap, and the saved input was called
+lost. Such a receipt now gets 400 too if the input at its offset is within a second of it. The test is
+`a_timestamp_that_is_truncated_into_an_outage_is_no_lost_input`.

@@ -127,7 +127,7 @@ impl ApiError {
 
     /// Marks a call whose record was saved.
     pub(crate) fn mark_saved(mut self, receipt: &Receipt) -> Self {
-        if self.error.code == HISTORY_LOST {
+        if self.is_history_lost() {
             return self.mark_not_saved();
         }
         self.error.outcome = Some(Outcome::Saved);
@@ -135,6 +135,10 @@ impl ApiError {
             format!("saved at offset {}, but its outputs are unreadable: ", receipt.offset);
         self.error.message.insert_str(0, &prefix);
         self
+    }
+
+    pub(crate) fn is_history_lost(&self) -> bool {
+        self.error.code == HISTORY_LOST
     }
 
     pub(crate) fn add_line_number(mut self, line_number: usize) -> Self {

@@ -110,6 +110,22 @@ fn finds_the_leader_without_an_announcement() {
 }
 
 #[test]
+#[should_panic(expected = "the request failed beside a healthy shard")]
+fn a_request_is_retried_after_a_freeze_of_its_own_process() {
+    let mut model = start_model();
+    model.frozen_nodes[0] = true;
+    let (sender, response) = mpsc::channel();
+    let callback = Box::new(move |result: Result<_, _>| sender.send(result.is_ok()).unwrap());
+    let request = Request::Shard(ShardRequest::GetStatus);
+    model.core.submit_request(model.now, Recipient::Leader(SHARD), request, TIMEOUT, callback);
+    model.run_for(SHORT_TIME);
+    model.frozen_nodes[0] = false;
+    model.now.monotonic = model.now.monotonic + TIMEOUT;
+    model.run_for(SHORT_TIME);
+    assert!(response.try_recv().unwrap(), "the request failed beside a healthy shard");
+}
+
+#[test]
 fn a_module_is_sent_once_and_times_out_only_without_progress() {
     let mut model = start_model();
     model.frozen_nodes = [true; 3];

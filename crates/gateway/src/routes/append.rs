@@ -183,25 +183,36 @@ pub(super) async fn wait_for_input(
     Path(path): Path<WorkloadPath>,
     Query(parameters): Query<ReceiptParameters>,
 ) -> Result<Response, ApiError> {
+    const MICROS_PER_SECOND: i64 = 1_000_000;
     let app = caller.authorize_workload(Action::ReadOutputs, &path).await?;
     let ReceiptParameters { offset, timestamp, wait, encoding } = parameters;
     let (timestamp, wait) = (parse_time(&timestamp, None)?, parse_duration(&wait)?);
     caller.gateway.client.check_wait(wait)?;
     let receipt = Receipt { offset: InputOffset(offset), timestamp, is_duplicate: false };
     let gateway = caller.gateway.clone();
-    let outputs = wait_for_receipt(caller, (app, &path.key), receipt, wait).await?;
-    if outputs.is_some() {
-        // The shard selects outputs by offset, and checks only `timestamp` against the horizon.
+    let fetch_saved_time = async || {
         let inputs = gateway.client.read_inputs(app, &path.key, receipt.offset, 1).await?;
-        if !inputs.iter().flatten().any(|input| input.timestamp == timestamp) {
-            let message = format!(
-                "the input at offset={offset} has another timestamp: the receipt was changed, or a \
-                 rewind removed its input"
-            );
-            return Err(Error::InvalidRequest(message).into());
+        Ok::<_, Error>(inputs.iter().flatten().next().map(|input| input.timestamp))
+    };
+    let result = wait_for_receipt(caller, (app, &path.key), receipt, wait).await;
+    let is_receipt_changed = match &result {
+        // The shard selects outputs by offset, and checks only `timestamp` against the horizon.
+        Ok(Some(_)) => fetch_saved_time().await? != Some(timestamp),
+        // A timestamp that was rounded to seconds can lie in a gap between two leaders.
+        Err(error) if error.is_history_lost() && timestamp.0 % MICROS_PER_SECOND == 0 => {
+            let saved_time = fetch_saved_time().await?;
+            saved_time.is_some_and(|time| (time.0 - timestamp.0).abs() < MICROS_PER_SECOND)
         }
+        _ => false,
+    };
+    if is_receipt_changed {
+        let message = format!(
+            "the input at offset={offset} has another timestamp: the receipt was changed, or a \
+             rewind removed its input"
+        );
+        return Err(Error::InvalidRequest(message).into());
     }
-    create_call_response(receipt, outputs, true, encoding)
+    create_call_response(receipt, result?, true, encoding)
 }
 
 async fn wait_for_receipt(

@@ -15,6 +15,9 @@ use super::{
 };
 use crate::{Program, RuntimeError};
 
+/// Further names in a field's entries share one probe, because they can be the keys of a nested map.
+const MAX_ENTRY_PROBE_COUNT: usize = 16;
+
 /// The values that a module gives the version of its layout.
 pub(super) struct LayoutVersions {
     /// Its state without any input.
@@ -33,10 +36,9 @@ impl LayoutVersions {
                 || name.parse::<usize>().is_ok()
         };
         // Below `format`, `number` is a setting.
-        let path = change
-            .path
-            .strip_suffix("/number")
-            .filter(|path| path.to_ascii_lowercase().ends_with("version"));
+        let path = change.path.strip_suffix("/number").filter(|path| {
+            ["version", "schema"].iter().any(|name| path.to_ascii_lowercase().ends_with(name))
+        });
         path.unwrap_or(&change.path)
             .rsplit('/')
             .find(|name| !is_component(name))
@@ -144,7 +146,7 @@ impl Migration<'_> {
         before: &[u8],
         after: &[u8],
         initial: Option<&[u8]>,
-        source_versions: &LayoutVersions,
+        [source_versions, target_versions]: [&LayoutVersions; 2],
         memory_bytes: usize,
     ) -> Result<Option<LostValue>, RuntimeError> {
         let (mut objects, mut conversions) = (Vec::new(), BTreeMap::<_, Vec<_>>::new());
@@ -160,10 +162,21 @@ impl Migration<'_> {
                 None if keeps_scalars(&change) => {}
                 None => {
                     // A lenient import restores a default from `null` although it reads the value.
-                    let LostValue { path, field_path, .. } = change.describe_loss(initial);
-                    if !source_versions.is_default_conversion(&change, &path) {
-                        conversions.entry(field_path).or_default().push(change);
+                    let loss = change.describe_loss(initial);
+                    if source_versions.is_default_conversion(&change, &loss.path)
+                        || source_versions.is_version_change(&loss, target_versions)
+                    {
+                        continue;
                     }
+                    // Each field of a map's or list's entries has its own probe.
+                    let entry_depth = loss.field_path.matches('/').count() + 1;
+                    let name = change.segments.iter().skip(entry_depth).next_back();
+                    let mut key = (loss.field_path, name.map(|(name, _)| name.clone()));
+                    if conversions.len() >= MAX_ENTRY_PROBE_COUNT && !conversions.contains_key(&key)
+                    {
+                        key.1 = None;
+                    }
+                    conversions.entry(key).or_default().push(change);
                 }
             }
         }

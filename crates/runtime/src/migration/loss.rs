@@ -160,7 +160,7 @@ impl Migration<'_> {
                     before,
                     after,
                     initial,
-                    source,
+                    [source, target],
                     memory_bytes,
                 )?);
             }

@@ -614,6 +614,30 @@ fn another_default_amount_of_another_type_is_a_loss() {
 }
 
 #[test]
+fn a_version_of_another_type_is_no_loss() {
+    for before in [r#"{"version":2}"#, r#"{"version":{"major":2,"minor":1}}"#] {
+        let after = r#"{"version":"1.0"}"#;
+        let [source, target] = [before, after].map(|state| (state, Import::Constant(state)));
+        assert_eq!(migrate_texts(before, source, target), MigrationVerdict::Migrated, "{before}");
+    }
+}
+
+#[test]
+fn a_conversion_in_an_entry_hides_no_loss_of_another_field() {
+    let (initial, before) = (r#"{"cards":{}}"#, r#"{"cards":{"a":{"limit":500,"spent":1250}}}"#);
+    let after = r#"{"cards":{"a":{"limit":"100.00","spent":"12.50"}}}"#;
+    let [spent, limit] = [[r#""12.50""#, "1250"], [r#""100.00""#, "500"]];
+    let default_limit = [r#""limit":null"#, r#""limit":500"#];
+    for (replacements, expected_path) in
+        [(&[spent, limit, default_limit][..], Some("/cards")), (&[spent, limit], None)]
+    {
+        let source = (initial, Import::Replace(replacements));
+        let verdict = migrate_texts(before, source, (initial, Import::Constant(after)));
+        assert_eq!(verdict, build_verdict(expected_path));
+    }
+}
+
+#[test]
 fn a_setting_below_the_name_of_a_version_is_no_version() {
     for (before, expected_path) in [
         (r#"{"format":{"decimals":2}}"#, Some("/format/decimals")),
@@ -621,6 +645,7 @@ fn a_setting_below_the_name_of_a_version_is_no_version() {
         (r#"{"format":{"version":2}}"#, None),
         (r#"{"version":{"major":2}}"#, None),
         (r#"{"version":{"number":2}}"#, None),
+        (r#"{"schema":{"number":2}}"#, None),
         (r#"{"schema":{"revision":2}}"#, None),
         (r#"{"version":[2,0]}"#, None),
     ] {

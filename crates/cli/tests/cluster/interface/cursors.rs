@@ -263,3 +263,21 @@ async fn a_result_requires_the_timestamp_of_its_input() {
     assert!(fetch_result(&first).await.parse_json()["outputs"].is_array());
     fetch_result(&second).await.assert_error(400, "invalid_request", "timestamp");
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_timestamp_that_is_truncated_into_an_outage_is_no_lost_input() {
+    let mut fixture = start_single_shard().await;
+    fixture.append("a").await;
+    for node in fixture.cluster.list_nodes(Role::Log) {
+        fixture.cluster.kill_node(node).unwrap();
+    }
+    // The shard returns early in a second, whose start is then in the gap between its leaders.
+    let elapsed_ms = jiff::Timestamp::now().subsec_millisecond() as u64;
+    tokio::time::sleep(Duration::from_millis(2000 - elapsed_ms)).await;
+    fixture.cluster.start_nodes().unwrap();
+    let receipt = fixture.append("b").await;
+    let (seconds, _) = receipt["timestamp"].as_str().unwrap().split_once('.').unwrap();
+    let reply =
+        fixture.get(&format!("{WORKLOAD}/result?offset=1&timestamp={seconds}Z&wait=50s")).await;
+    reply.assert_error(400, "invalid_request", "timestamp");
+}
