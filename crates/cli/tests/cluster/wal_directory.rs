@@ -11,7 +11,7 @@ use tokio::{process::Command, time::timeout};
 
 use crate::{
     startup::process_input,
-    support::{BINARY, WAIT_TIMEOUT, acquire_cluster_permit, run_json_command},
+    support::{BINARY, WAIT_TIMEOUT, acquire_cluster_permit, run_json_command, wait_until},
 };
 
 /// Requires that the node of `config` exits with an error that contains all `expected_parts`.
@@ -59,7 +59,10 @@ async fn moves_the_wal_and_refuses_an_unmounted_volume() -> Result<()> {
         cluster.start_nodes()?;
         cluster.wait_until_ready()?;
         ensure!(process_input(path).await? == expected_offset);
-        ensure!(Wal::list_files(&previous_directory, &OsFileSystem)?.is_empty());
+        // A node listens before it moves its WAL, and the other two can have served the input.
+        let list_files = || Wal::list_files(&previous_directory, &OsFileSystem).unwrap();
+        wait_until("the previous directory has no WAL file", async || list_files().is_empty())
+            .await?;
         let config = cluster.get_config(nodes[0])?;
         previous_directory = config.wal_dir.clone().unwrap_or(config.data_dir.join("wal"));
     }
