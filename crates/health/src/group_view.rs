@@ -52,6 +52,13 @@ impl GroupView<'_> {
             .is_some_and(|health| !health.is_stopping && !health.is_disk_full)
     }
 
+    /// Returns whether `node` responds, and could commit steps.
+    pub(crate) fn has_wal_space(&self, node: NodeId) -> bool {
+        self.peers
+            .get_health(node)
+            .is_some_and(|health| !health.is_stopping && !health.is_wal_out_of_space)
+    }
+
     /// Returns whether the probes of the archive fail on `node`.
     pub(crate) fn lacks_archive(&self, node: NodeId) -> bool {
         self.peers.get_health(node).is_some_and(|health| health.archive.failure_seconds.is_some())

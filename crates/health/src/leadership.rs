@@ -96,7 +96,8 @@ impl LeadershipPolicy {
         view: GroupView<'_>,
         condition: LeaderCondition,
     ) -> Option<(ReplicaId, &'static str)> {
-        let (successors, health) = (self.list_successors(raft, view), view.get_own_health());
+        let successors = self.list_successors(raft, view, |node| view.is_usable(node));
+        let health = view.get_own_health();
         let reason = if !condition.can_apply {
             "the replica is damaged"
         } else if !raft.can_propose() {
@@ -107,6 +108,14 @@ impl LeadershipPolicy {
             return None;
         } else if condition.outage_duration >= CUT_OFF_DELAY + CUT_OFF_NOTICE {
             "no agent or no metadata replica responds"
+        } else if health.is_wal_out_of_space && successors.is_empty() {
+            // Steps need only the WALs of the leader and of a majority.
+            let has_space = |node| view.has_wal_space(node);
+            let voter_count =
+                raft.list_voter_nodes().into_iter().filter(|node| has_space(*node)).count();
+            let successor = *self.list_successors(raft, view, has_space).first()?;
+            let has_majority = voter_count >= raft.get_membership().get_majority_count();
+            return has_majority.then_some((successor, "the WAL has only its reserve left"));
         } else if health.is_disk_full {
             "the disk is full"
         } else if condition.has_failed_store
@@ -151,12 +160,17 @@ impl LeadershipPolicy {
         self.backoffs.get(&node).copied().unwrap_or_default()
     }
 
-    /// Returns the followers that could lead now, the best first. The order of equal ones depends on
-    /// the group, which spreads a lane's groups.
-    fn list_successors(&self, raft: &RaftNode, view: GroupView<'_>) -> Vec<ReplicaId> {
+    /// Returns the followers that satisfy `is_eligible` and could lead now, the best first. The order
+    /// of equal ones depends on the group, which spreads a lane's groups.
+    fn list_successors(
+        &self,
+        raft: &RaftNode,
+        view: GroupView<'_>,
+        is_eligible: impl Fn(NodeId) -> bool,
+    ) -> Vec<ReplicaId> {
         let followers = raft.list_followers().filter(|follower| follower.can_lead);
         let mut successors: Vec<_> = (followers.map(|follower| follower.replica))
-            .filter(|replica| view.is_usable(replica.get_node()))
+            .filter(|replica| is_eligible(replica.get_node()))
             .collect();
         let rotation = view.rotation.checked_rem(successors.len()).unwrap_or(0);
         successors.rotate_left(rotation);
