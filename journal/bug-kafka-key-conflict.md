@@ -8,7 +8,8 @@
 
 **Fix.** The gateway looks the keys up before it sends any part, and refuses the batch as it does an invalid one. That needs no format
 version. A record in flight can still take the key first. From format version 4 the shard then marks the batch in its history, so that
-the first response and every retry get `UNKNOWN_SERVER_ERROR`. That batch has used its sequences, so the later ones succeed.
+the first response and every retry get `UNKNOWN_SERVER_ERROR`. The later batches succeeded, which
+bug-kafka-late-conflict-fences.md has changed.
 
 **Rejected.** Only the shard's verdict: every conflict would leave a failed batch mostly saved. Waiting for earlier batches before the
 lookup: it ends pipelining, and still misses other producers.

@@ -69,11 +69,12 @@ fn identify_stream(caller: &Caller, app: AppId, partition: i32, producer_id: i64
 /// Batches of one producer and partition that arrived with consecutive sequences.
 struct BatchRun {
     epoch: i16,
+    first_sequence: u64,
     next_sequence: u64,
     /// Whether the producer held no earlier batch when it sent the first one.
     has_oldest_batch: bool,
     /// The sequence of the producer's oldest pending batch if that is refused, so that none of the
-    /// later is saved.
+    /// later is saved. It is the batch's end if the batch is saved and has received its error.
     refused_sequence: Option<u64>,
     /// From the connection's earlier runs of the partition.
     results: EpochResults,
@@ -87,6 +88,7 @@ impl BatchRun {
     fn new(sequence: ProducerSequence, is_retry: bool, results: EpochResults) -> Self {
         Self {
             epoch: sequence.epoch,
+            first_sequence: sequence.first_sequence as u64,
             next_sequence: sequence.first_sequence as u64,
             has_oldest_batch: is_retry || sequence.first_sequence == 0,
             refused_sequence: None,
@@ -110,7 +112,8 @@ impl BatchRun {
     async fn finish_run(mut self) -> EpochResults {
         let saved_end = self.completion.await.ok().map(|()| self.next_sequence);
         if let Some(end) = saved_end.or(self.refused_sequence) {
-            self.results.record_acknowledgement(self.epoch, end);
+            let first = (!self.has_oldest_batch).then_some(self.first_sequence);
+            self.results.record_acknowledgement(self.epoch, first, end);
         }
         self.results
     }
@@ -148,16 +151,16 @@ impl BatchRun {
                 )
             }
         };
+        let has_idempotency_keys = segments.iter().any(|segment| segment.has_idempotency_keys);
         let previous = self.completion.clone().boxed();
         let parts = sender.send_batch(broker, (&batch, segments), &mut self.results, previous);
         let parts = parts.await?.shared();
-        // A batch with a key conflict has used its sequences, so the later batches succeed.
         self.completion = parts.clone().map(|result| result.map(drop)).boxed().shared();
-        let outcome = parts.map(|has_key_conflict| match has_key_conflict? {
-            true => Err(build_late_conflict_error()),
-            false => Ok(()),
-        });
-        Ok(outcome.boxed())
+        // A key conflict is a definitive error, so no later batch is sent before the shards' verdict.
+        if has_idempotency_keys && parts.await? {
+            return Err(build_late_conflict_error());
+        }
+        Ok(self.completion.clone().boxed())
     }
 }
 
@@ -271,6 +274,9 @@ impl IdempotentProducers {
         run.refused_sequence = is_refused.then_some(sequence.first_sequence as u64);
         if is_refused && self.are_other_runs_settled(producer_epoch).await {
             self.refused_epoch = Some(producer_epoch);
+            if refusal.code == build_late_conflict_error().code {
+                run.refused_sequence = Some(run.next_sequence);
+            }
             run.results.refused_end = is_content_error(refusal.code)
                 .then_some((run.epoch, run.next_sequence % WIRE_SEQUENCE_MODULUS));
             return refusal;

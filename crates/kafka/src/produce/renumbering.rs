@@ -20,8 +20,9 @@ const MAX_EPOCH_COUNT: usize = 64;
 /// What one connection has answered to the batches of one stream.
 #[derive(Default)]
 pub(super) struct EpochResults {
-    /// By epoch, the wire sequence below which the producer has the result of every batch.
-    acknowledged_ends: BTreeMap<i16, u64>,
+    /// By epoch, the end as a wire sequence and the length of a range in which the producer has the
+    /// result of every batch.
+    acknowledged_ranges: BTreeMap<i16, (u64, u64)>,
     /// The first epoch in which a batch repeated a record.
     repeating_epoch: Option<i16>,
     /// The epoch and the end, as a wire sequence, of the last batch whose content was refused.
@@ -29,15 +30,20 @@ pub(super) struct EpochResults {
 }
 
 impl EpochResults {
-    pub fn record_acknowledgement(&mut self, epoch: i16, end: u64) {
-        self.acknowledged_ends.insert(epoch, end % WIRE_SEQUENCE_MODULUS);
-        if self.acknowledged_ends.len() > MAX_EPOCH_COUNT {
-            self.acknowledged_ends.pop_first();
+    /// `first` is `None` if the producer has the result of every batch before `end`.
+    pub fn record_acknowledgement(&mut self, epoch: i16, first: Option<u64>, end: u64) {
+        let length = first.map_or(u64::MAX, |first| end.wrapping_sub(first));
+        self.acknowledged_ranges.insert(epoch, (end % WIRE_SEQUENCE_MODULUS, length));
+        if self.acknowledged_ranges.len() > MAX_EPOCH_COUNT {
+            self.acknowledged_ranges.pop_first();
         }
     }
 
     fn is_acknowledged(&self, SavedBatch { epoch, id, .. }: &SavedBatch) -> bool {
-        self.acknowledged_ends.get(epoch).is_some_and(|end| id.end <= unwrap_sequence(*end, id.end))
+        self.acknowledged_ranges.get(epoch).is_some_and(|(end, length)| {
+            let end = unwrap_sequence(*end, id.end);
+            end.saturating_sub(*length) <= id.first && id.end <= end
+        })
     }
 }
 

@@ -38,6 +38,21 @@ async fn deliver_batch(peer: &mut Peer, batch: Vec<u8>) -> Result<(), ResponseEr
     }
 }
 
+async fn send_batches(peer: &mut Peer, batches: &[Vec<u8>]) {
+    for batch in batches {
+        peer.0.send_request(&build_produce_request("echo", batch.clone())).await.unwrap();
+    }
+}
+
+async fn receive_results(peer: &mut Peer, batch_count: usize) -> Vec<Result<(), ResponseError>> {
+    let mut results = Vec::new();
+    for _ in 0..batch_count {
+        let response = peer.0.receive_response::<ProduceRequest>().await.unwrap();
+        results.push(parse_code(response.responses[0].partition_responses[0].error_code));
+    }
+    results
+}
+
 async fn count_inputs(fixture: &Fixture, index: usize) -> usize {
     fixture.get(&format!("/v1/apps/echo/workloads/m{index}/inputs")).await.parse_lines().len()
 }
@@ -224,27 +239,89 @@ async fn a_key_conflict_within_a_batch_or_a_pipeline_is_never_acknowledged() {
     assert_eq!(deliver_batch(peer, batch).await, Err(InvalidRecord));
     assert_input_count(&fixture, 0).await;
 
-    // The second batch's lookup races with the first batch's commit.
+    // The producer renumbers the third batch after the error, so it must not be saved.
     for round in 1..=10 {
         let (get_sequence, key) = (peer.create_producer().await, format!("p{round}"));
-        let batches = [(0, "a"), (1, "b")].map(|(index, value)| {
-            build_timestamped_batch(0..KEY_COUNT, (value, TIMESTAMP_MS), Some(&key))
+        let batches = [(0, "a", Some(&*key)), (1, "b", Some(&*key)), (2, "c", None)];
+        let batches = batches.map(|(index, value, key)| {
+            build_timestamped_batch(0..KEY_COUNT, (value, TIMESTAMP_MS), key)
                 .finish_batch(get_sequence(0, index))
         });
-        for batch in &batches {
-            peer.0.send_request(&build_produce_request("echo", batch.clone())).await.unwrap();
-        }
-        let mut results = Vec::new();
-        for _ in &batches {
-            let response = peer.0.receive_response::<ProduceRequest>().await.unwrap();
-            results.push(parse_code(response.responses[0].partition_responses[0].error_code));
-        }
-        assert!(matches!(results[..], [Ok(()), Err(InvalidRecord | UnknownServerError)]));
-        for (batch, expected) in batches.into_iter().zip(results) {
+        send_batches(peer, &batches).await;
+        let results = receive_results(peer, batches.len()).await;
+        assert_eq!(results, [Ok(()), Err(InvalidRecord), Err(RequestTimedOut)]);
+        for (batch, expected) in batches.into_iter().zip(results).take(2) {
             assert_eq!(deliver_batch(peer, batch).await, expected);
         }
     }
     assert_input_count(&fixture, 10).await;
+}
+
+/// The assertions hold whether the gateway's lookup or the shard finds the conflict.
+#[tokio::test(flavor = "multi_thread")]
+async fn a_key_conflict_between_producers_is_retriable_before_a_retry_of_the_oldest_batch() {
+    let fixture = Fixture::start().await;
+    let first_peer = &mut Peer::connect(&fixture).await;
+    for round in 1..=10 {
+        let (key, mut producers) = (format!("p{round}"), Vec::new());
+        for value in ["a", "b"] {
+            let get_sequence = first_peer.create_producer().await;
+            let batches = [(0, None), (1, None), (2, Some(&*key)), (3, None)];
+            let batches = batches.map(|(index, key)| {
+                build_timestamped_batch([index; KEY_COUNT], (value, TIMESTAMP_MS), key)
+                    .finish_batch(get_sequence(0, index))
+            });
+            // `peer` cannot know whether the producer has received the result of batch 0.
+            let mut peer = Peer::connect(&fixture).await;
+            assert_eq!(deliver_batch(first_peer, batches[0].clone()).await, Ok(()));
+            assert_eq!(peer.produce_batch("echo", batches[1].clone()).await, Ok(()));
+            producers.push((peer, batches));
+        }
+        for (peer, batches) in &mut producers {
+            send_batches(peer, &batches[2..]).await;
+        }
+        for (peer, batches) in &mut producers {
+            let results = receive_results(peer, 2).await;
+            if results != [Ok(()); 2] {
+                assert_eq!(results, [Err(RequestTimedOut); 2]);
+                send_batches(peer, batches).await;
+                let results = receive_results(peer, batches.len()).await;
+                assert!(
+                    matches!(
+                        results[..],
+                        [
+                            Ok(()),
+                            Ok(()),
+                            Err(InvalidRecord | UnknownServerError),
+                            Err(RequestTimedOut)
+                        ]
+                    ),
+                    "results={results:?}"
+                );
+            }
+        }
+        assert_eq!(count_inputs(&fixture, 2).await, round);
+        assert_eq!(count_inputs(&fixture, 3).await, round * KEY_COUNT);
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn an_acknowledgement_does_not_exempt_the_batches_of_an_earlier_connection() {
+    let fixture = Fixture::start().await;
+    let get_sequence = Peer::connect(&fixture).await.create_producer().await;
+    let encode_batch = |value, epoch, index| {
+        build_timestamped_batch(0..KEY_COUNT, (value, TIMESTAMP_MS), None)
+            .finish_batch(get_sequence(epoch, index))
+    };
+    let peer = &mut Peer::connect(&fixture).await;
+    assert_eq!(deliver_batch(peer, encode_batch("a", 0, 0)).await, Ok(()));
+    let peer = &mut Peer::connect(&fixture).await;
+    assert_eq!(peer.produce_batch("echo", encode_batch("b", 0, 1)).await, Ok(()));
+    assert_eq!(deliver_batch(peer, encode_batch("a", 1, 0)).await, Err(OutOfOrderSequenceNumber));
+    assert_input_count(&fixture, 2).await;
+    // This connection has acknowledged `b`, so an equal record is a new one.
+    assert_eq!(deliver_batch(peer, encode_batch("b", 2, 0)).await, Ok(()));
+    assert_input_count(&fixture, 3).await;
 }
 
 /// kafkajs sends this when a call fails while a later one is in flight to another gateway: it
