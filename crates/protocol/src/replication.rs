@@ -397,6 +397,9 @@ pub struct LaneStatus {
     /// The bytes that wait to be sent to other log nodes.
     #[serde(default, with = "crate::version::since_v4")]
     pub queued_bytes: u64,
+    /// Whether the node counts its disk as full, which `available_disk_bytes` need not show.
+    #[serde(default, with = "crate::version::since_v4")]
+    pub is_disk_full: bool,
 }
 
 /// One replica's view of its group, which can be out of date.

@@ -343,6 +343,12 @@ fn diagnose_log_node(status: &ClusterStatus, node: NodeId) -> Vec<Problem> {
             ),
             "Free or add space; follow \"Full disk\" in docs/operations.md.",
         ));
+    } else if answer.lanes.iter().any(|lane| lane.is_disk_full) {
+        problems.push(Problem::new(
+            format!("{node} has free bytes, but counts its disk as full. A full disk refuses new inputs."),
+            "Check its free inodes (`df -i`), its quota and `min_available_bytes`; follow \"Full disk\" in \
+             docs/operations.md.",
+        ));
     }
     let replicas = answer.lanes.iter().flat_map(|lane| &lane.replicas);
     let stopped: Vec<_> =
@@ -461,6 +467,7 @@ mod tests {
                 available_disk_bytes: u64::MAX,
                 has_failed_data_disk: false,
                 queued_bytes: 0,
+                is_disk_full: false,
                 replicas: vec![replica],
                 versions: Default::default(),
             }];
@@ -490,6 +497,17 @@ mod tests {
             panic!("expected exactly one problem");
         };
         assert!(problem.cause.starts_with("log-1 ") && problem.cause.contains("data disk"));
+    }
+
+    #[test]
+    fn reports_a_full_disk_that_has_free_bytes() {
+        let mut status = build_status(&[(0, &[0, 1][..]); 2], 2);
+        let node = status.log_nodes.values_mut().next_back().unwrap().as_mut().unwrap();
+        node.lanes[0].is_disk_full = true;
+        let [problem] = &diagnose_cluster(&status, Timestamp(0))[..] else {
+            panic!("expected exactly one problem");
+        };
+        assert!(problem.cause.starts_with("log-1 ") && problem.cause.contains("full disk"));
     }
 
     #[test]

@@ -384,6 +384,7 @@ mod tests {
                 available_disk_bytes: 0,
                 has_failed_data_disk: false,
                 queued_bytes: 0,
+                is_disk_full: false,
                 replicas: vec![replica],
                 versions: Default::default(),
             }];

@@ -365,6 +365,7 @@ impl Lane {
             degradations: self.state.peers.monitor.list_degradations(),
             versions: self.versions.build_status(),
             available_disk_bytes: self.state.info.node.get_available_bytes(),
+            is_disk_full: self.state.info.node.is_disk_full(),
             replicas: self
                 .replicas
                 .values_mut()
