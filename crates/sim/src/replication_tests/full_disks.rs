@@ -172,6 +172,37 @@ fn a_burst_of_steps_within_the_followers_apply_backlog_leaves_space_for_election
     require_read_after_burst(Some(1 << 20));
 }
 
+#[test]
+fn an_idle_cluster_without_a_backup_keeps_the_reserve_of_a_full_disk() {
+    require_read_after_idle_period(false).unwrap();
+}
+
+/// Known issue: each batch of the backup needs an entry, which no full disk delays.
+#[test]
+#[should_panic(expected = "the shard answers no read")]
+fn the_backup_leaves_the_reserve_of_a_full_disk_to_elections() {
+    require_read_after_idle_period(true).unwrap();
+}
+
+fn require_read_after_idle_period(has_archive: bool) -> Result<(), Violation> {
+    let mut simulation = (0..)
+        .map(|seed| start_simulation(seed, 3, 3, FormatVersion::LATEST).unwrap())
+        .find(|simulation| simulation.world.config.archive.is_some() == has_archive)
+        .unwrap();
+    simulation.require_progress()?;
+    simulation.require_convergence()?;
+    simulation.run_for(6 * SECOND)?;
+    simulation.list_log_nodes().iter().for_each(|node| fill_disk(&mut simulation, *node));
+    simulation.run_for(1200 * SECOND)?;
+
+    simulation.world.kill_process(simulation.get_leader());
+    let query = WorkloadQuery::Inputs { from: InputOffset(0), limit: 1 };
+    let (_, request) = simulation.prepare_read(0, query);
+    let result = simulation.send_request(Recipient::Leader(SHARD), request, 5 * SECOND)?;
+    assert!(result.is_ok(), "the shard answers no read: {result:?}");
+    Ok(())
+}
+
 fn require_read_after_burst(max_unapplied_bytes: Option<u64>) {
     run_scenario(3, 3, |simulation, nodes| {
         if let Some(size_bytes) = max_unapplied_bytes {

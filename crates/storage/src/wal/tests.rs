@@ -386,6 +386,22 @@ fn a_restart_on_a_full_disk_still_needs_another_overflow_file() {
     assert!(harness.wal.is_overflow_missing());
 }
 
+/// Known issue: the use of the overflow file is inferred from the free space at the start.
+#[test]
+#[should_panic(expected = "the WAL has forgotten the use of its overflow file")]
+fn a_restart_with_little_space_still_needs_another_overflow_file() {
+    let (disk, _harness) = require_vote_after_entry(OVERFLOW_BYTES / 2);
+    disk.lose_power(1);
+    disk.set_capacity_bytes(Some(disk.get_used_bytes() + OVERFLOW_BYTES as u64 / 2));
+    let mut harness = open_with_overflow_file(&disk).0;
+    harness.advance_time(1).unwrap();
+    assert!(harness.wal.0.index.lock().overflow_file.is_none());
+    assert!(
+        harness.wal.is_overflow_missing(),
+        "the WAL has forgotten the use of its overflow file"
+    );
+}
+
 /// Known issue: batches become durable in order, so one that does not fit blocks every vote.
 #[test]
 #[should_panic(expected = "the vote waits for space")]
