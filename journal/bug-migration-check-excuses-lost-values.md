@@ -64,3 +64,7 @@ at `/version/number` or `/schema/revision` paused. Accepting `number` below any 
 default. Each name in an entry now has its own probe, up to 16, because the names can be the keys of a nested map; later ones still share
 one. `/schema/number` and a version that changes its type paused, as regressions of the two corrections. The tests are
 `a_conversion_in_an_entry_hides_no_loss_of_another_field` and `a_version_of_another_type_is_no_loss`.
+
+That fix is incomplete, as a further test showed: the fields of an optional struct, `spent.amount` and `limit.amount`, and names after the
+sixteenth still share a probe. JSON does not tell a map's key from a field's name, and a probe for each key would pause every entry that holds
+its default, at one import each. The expected failure is `a_conversion_in_an_optional_struct_hides_no_loss_of_another_field`.

@@ -15,7 +15,7 @@ use super::{
 };
 use crate::{Program, RuntimeError};
 
-/// Further names in a field's entries share one probe, because they can be the keys of a nested map.
+/// After this many probes, each field's further names share one, because they can be keys of a nested map.
 const MAX_ENTRY_PROBE_COUNT: usize = 16;
 
 /// The values that a module gives the version of its layout.

@@ -638,6 +638,18 @@ fn a_conversion_in_an_entry_hides_no_loss_of_another_field() {
 }
 
 #[test]
+#[should_panic(expected = "the check passes a lost limit")]
+fn a_conversion_in_an_optional_struct_hides_no_loss_of_another_field() {
+    let (initial, before) = (r#"{"card":null}"#, r#"{"card":{"limit":500,"spent":1250}}"#);
+    let after = r#"{"card":{"limit":"100.00","spent":"12.50"}}"#;
+    let replacements =
+        [[r#""12.50""#, "1250"], [r#""100.00""#, "500"], [r#""limit":null"#, r#""limit":500"#]];
+    let source = (initial, Import::Replace(&replacements));
+    let verdict = migrate_texts(before, source, (initial, Import::Constant(after)));
+    assert_ne!(verdict, MigrationVerdict::Migrated, "the check passes a lost limit");
+}
+
+#[test]
 fn a_setting_below_the_name_of_a_version_is_no_version() {
     for (before, expected_path) in [
         (r#"{"format":{"decimals":2}}"#, Some("/format/decimals")),
