@@ -10,6 +10,6 @@ In release 0.3 its WAL blocked, so the followers replaced it.
 **Fix.** Without such a follower, it hands over to one whose WAL has space, if those of a majority do. Otherwise no leader could commit a step, and an
 election would only use the reserve.
 
-**Cost.** A node of release 0.3 does not report its WAL, so it counts as having space.
+**Cost.** A node of release 0.3 does not report its WAL, so it [counts only above `min_available_bytes`](bug-handover-to-full-0.3-node.md).
 
 **Test.** `a_leader_without_a_free_byte_hands_over_to_a_follower_below_the_minimum_of_space`.

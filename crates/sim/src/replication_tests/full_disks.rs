@@ -125,41 +125,93 @@ fn a_full_disk_of_the_leader_alone_fails_no_append() {
 
 #[test]
 fn a_leader_without_a_free_byte_hands_over_to_a_follower_below_the_minimum_of_space() {
-    const CAPACITY_BYTES: u64 = 1 << 30;
-    run_scenario(3, 3, |simulation, nodes| {
-        simulation.world.config.replication.min_available_bytes = 2 * CAPACITY_BYTES;
-        nodes.iter().for_each(|node| simulation.world.kill_process(*node));
-        nodes.iter().try_for_each(|node| simulation.start_node(*node))?;
-        simulation.measure_append_latency(6 * SECOND)?;
-        simulation.require_convergence()?;
-        let end = simulation.history.workloads[0].tails.output + 20;
-        let agents = simulation.world.list_nodes(Role::Agent);
-        agents.iter().for_each(|agent| simulation.world.kill_process(*agent));
-        simulation.append_inputs(Traffic::CLIENTS[0], 0, &[Behavior::EmitTwice; 10]);
-        simulation.run_for(2 * SECOND)?;
-        for node in nodes {
-            simulation.world.get_host(*node).disk.set_capacity_bytes(Some(CAPACITY_BYTES));
-        }
-        simulation.run_for(4 * SECOND)?;
+    run_scenario(3, 3, require_outputs_after_handover);
+}
 
+/// Known issue: an earlier release does not report whether its WAL has space.
+#[test]
+#[should_panic(expected = "saved inputs have no outputs")]
+fn a_leader_without_a_free_byte_hands_over_to_an_earlier_release_below_the_minimum_of_space() {
+    run_scenario_in(FormatVersion::V2, 3, 3, |simulation, nodes| {
+        simulation.world.network.outdated_nodes.extend(nodes);
+        require_outputs_after_handover(simulation, nodes)
+    });
+}
+
+#[test]
+fn a_leader_does_not_hand_over_to_an_earlier_release_without_a_free_byte() {
+    run_scenario_in(FormatVersion::V2, 3, 3, |simulation, nodes| {
+        // Only the wire version changes, so no node learns the state of another's WAL.
+        simulation.world.network.outdated_nodes.extend(nodes);
+        restart_with_minimum_above_capacity(simulation, nodes)?;
+        limit_disk_capacities(simulation, nodes)?;
         let leader = simulation.get_leader();
-        fill_disk(simulation, leader);
-        // Each of these reads commits an entry, until the leader's WAL has only its reserve left.
-        for _ in 0..200 {
-            let time = Some(simulation.get_true_time());
-            let (_, request) = simulation.prepare_read(0, WorkloadQuery::OffsetAtTime { time });
-            simulation.run_for(SECOND / 20)?;
-            let _ = simulation.send_request(Recipient::Leader(SHARD), request, 2 * SECOND)?;
+        let term = simulation.fetch_term(leader)?;
+        nodes.iter().for_each(|node| fill_disk(simulation, *node));
+        commit_time_entries(simulation)?;
+        assert_eq!(simulation.fetch_term(leader)?, term, "{leader} has handed over");
+        for node in nodes {
+            simulation.world.get_host(*node).disk.set_capacity_bytes(None);
         }
-        agents.iter().try_for_each(|agent| simulation.start_node(*agent))?;
-        let is_delivered = |simulation: &Simulation| simulation.traffic.has_delivered(0, end);
-        assert!(simulation.run_until(MAX_STALL, is_delivered)?, "saved inputs have no outputs");
-        assert_ne!(simulation.get_leader(), leader);
-        nodes
-            .iter()
-            .for_each(|node| simulation.world.get_host(*node).disk.set_capacity_bytes(None));
         simulation.require_convergence()
     });
+}
+
+const CAPACITY_BYTES: u64 = 1 << 30;
+
+fn restart_with_minimum_above_capacity(
+    simulation: &mut Simulation,
+    nodes: &[NodeId],
+) -> Result<(), Violation> {
+    simulation.world.config.replication.min_available_bytes = 2 * CAPACITY_BYTES;
+    // A kill upgrades the node in the simulator.
+    let outdated_nodes = simulation.world.network.outdated_nodes.clone();
+    nodes.iter().for_each(|node| simulation.world.kill_process(*node));
+    simulation.world.network.outdated_nodes = outdated_nodes;
+    nodes.iter().try_for_each(|node| simulation.start_node(*node))?;
+    simulation.measure_append_latency(6 * SECOND)?;
+    simulation.require_convergence()
+}
+
+fn limit_disk_capacities(simulation: &mut Simulation, nodes: &[NodeId]) -> Result<(), Violation> {
+    for node in nodes {
+        simulation.world.get_host(*node).disk.set_capacity_bytes(Some(CAPACITY_BYTES));
+    }
+    simulation.run_for(4 * SECOND)
+}
+
+fn commit_time_entries(simulation: &mut Simulation) -> Result<(), Violation> {
+    // Each of these reads commits an entry, until the leader's WAL has only its reserve left.
+    for _ in 0..200 {
+        let time = Some(simulation.get_true_time());
+        let (_, request) = simulation.prepare_read(0, WorkloadQuery::OffsetAtTime { time });
+        simulation.run_for(SECOND / 20)?;
+        let _ = simulation.send_request(Recipient::Leader(SHARD), request, 2 * SECOND)?;
+    }
+    Ok(())
+}
+
+fn require_outputs_after_handover(
+    simulation: &mut Simulation,
+    nodes: &[NodeId],
+) -> Result<(), Violation> {
+    restart_with_minimum_above_capacity(simulation, nodes)?;
+    let end = simulation.history.workloads[0].tails.output + 20;
+    let agents = simulation.world.list_nodes(Role::Agent);
+    agents.iter().for_each(|agent| simulation.world.kill_process(*agent));
+    simulation.append_inputs(Traffic::CLIENTS[0], 0, &[Behavior::EmitTwice; 10]);
+    simulation.run_for(2 * SECOND)?;
+    limit_disk_capacities(simulation, nodes)?;
+
+    let leader = simulation.get_leader();
+    fill_disk(simulation, leader);
+    commit_time_entries(simulation)?;
+    agents.iter().try_for_each(|agent| simulation.start_node(*agent))?;
+    let is_delivered = |simulation: &Simulation| simulation.traffic.has_delivered(0, end);
+    assert!(simulation.run_until(MAX_STALL, is_delivered)?, "saved inputs have no outputs");
+    assert_ne!(simulation.get_leader(), leader);
+    nodes.iter().for_each(|node| simulation.world.get_host(*node).disk.set_capacity_bytes(None));
+    simulation.require_convergence()
 }
 
 #[test]
