@@ -180,3 +180,37 @@ fn a_new_learner_takes_no_damaged_file_while_a_follower_has_it_intact() {
         Ok(())
     });
 }
+
+/// Drains the shard's only replica. With `has_damage`, one bit of its newest segment is flipped.
+fn require_drain_of_sole_replica(has_damage: bool) -> Result<(), Violation> {
+    let mut simulation = start_simulation(0, 2, 1, FormatVersion::LATEST)?;
+    simulation.require_progress()?;
+    simulation.disable_log_tails(&simulation.list_log_nodes())?;
+    let drained = simulation.world.config.initial_map.shards[0].replicas[0];
+    let spare = simulation.list_log_nodes().into_iter().find(|node| *node != drained).unwrap();
+    if has_damage {
+        let path = simulation.list_shard_files(drained, "segment").into_iter().max().unwrap();
+        // After the file's header, whose damage does not persist in every run.
+        simulation.world.get_host(drained).disk.flip_bit(&path, 2000);
+    }
+    simulation.apply_change(Change::SetDraining { node: drained, is_draining: true })?;
+    simulation.run_for(60 * SECOND)?;
+    let status = simulation.fetch_status(spare)?.expect("the spare has a replica");
+    let voters = status.voters;
+    assert!(voters.contains(&spare), "{spare} is not a voter: {voters:?}");
+    assert_eq!(status.corruption.is_some(), has_damage);
+    assert!(!voters.contains(&drained), "the drained node stays a voter: {voters:?}");
+    Ok(())
+}
+
+#[test]
+fn a_drain_replaces_an_intact_sole_replica() {
+    require_drain_of_sole_replica(false).unwrap();
+}
+
+/// A known issue: a group keeps the old voter while no other is intact, even if it is damaged too.
+#[test]
+#[should_panic(expected = "the drained node stays a voter")]
+fn a_drain_replaces_a_sole_replica_with_a_damaged_segment() {
+    require_drain_of_sole_replica(true).unwrap();
+}
