@@ -28,13 +28,15 @@ use tailfold_protocol::{
         sequences::{BatchId, FirstBatch, WIRE_SEQUENCE_MODULUS},
     },
 };
+use tokio::sync::oneshot;
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::{
     PendingAppend,
     key_conflicts::build_late_conflict_error,
-    parts::{PartSender, allocate_id, has_history, store_refusal},
+    parts::{PartSender, PendingParts, allocate_id, has_history, store_refusal},
     renumbering::EpochResults,
+    retries::Attempt,
     segments::divide_batch,
     validation::InputBatch,
 };
@@ -66,6 +68,17 @@ fn identify_stream(caller: &Caller, app: AppId, partition: i32, producer_id: i64
     StreamId { app, scope_hash, producer: KafkaProducerId(producer_id), partition }
 }
 
+/// The producer id, the topic and the partition.
+type RunKey = (i64, String, i32);
+
+/// A sent batch with idempotency keys, whose result depends on its run's `key_verdict`.
+struct UnverifiedBatch {
+    run_key: RunKey,
+    sequence: ProducerSequence,
+    attempt: Option<Attempt>,
+    result_sender: oneshot::Sender<Result<(), Refusal>>,
+}
+
 /// Batches of one producer and partition that arrived with consecutive sequences.
 struct BatchRun {
     epoch: i16,
@@ -82,6 +95,8 @@ struct BatchRun {
     sender: Option<PartSender>,
     /// Succeeds once all batches are saved.
     completion: Shared<PendingAppend>,
+    /// Of the last batch, while that is an [`UnverifiedBatch`].
+    key_verdict: Option<Shared<PendingParts>>,
 }
 
 impl BatchRun {
@@ -95,6 +110,7 @@ impl BatchRun {
             results,
             sender: None,
             completion: ready(Ok(())).boxed().shared(),
+            key_verdict: None,
         }
     }
 
@@ -156,10 +172,7 @@ impl BatchRun {
         let parts = sender.send_batch(broker, (&batch, segments), &mut self.results, previous);
         let parts = parts.await?.shared();
         self.completion = parts.clone().map(|result| result.map(drop)).boxed().shared();
-        // A key conflict is a definitive error, so no later batch is sent before the shards' verdict.
-        if has_idempotency_keys && parts.await? {
-            return Err(build_late_conflict_error());
-        }
+        self.key_verdict = has_idempotency_keys.then_some(parts);
         Ok(self.completion.clone().boxed())
     }
 }
@@ -167,8 +180,10 @@ impl BatchRun {
 /// The idempotent producers of one connection.
 #[derive(Default)]
 pub(crate) struct IdempotentProducers {
-    /// The latest run, by producer id, topic and partition.
-    runs: BTreeMap<(i64, String, i32), BatchRun>,
+    /// The latest run of each key.
+    runs: BTreeMap<RunKey, BatchRun>,
+    /// Those of the current request, each with its run in `runs`.
+    unverified_batches: Vec<UnverifiedBatch>,
     /// The producer id and the epoch of the last definitive error. librdkafka will renumber the
     /// batches that follow it, so none is saved until a retry shows that the producer does not.
     refused_epoch: Option<(i64, i16)>,
@@ -200,16 +215,24 @@ impl IdempotentProducers {
         }
     }
 
-    /// `batch` is the result of decoding the batch that has `header` and `sequence`.
+    /// `batch` is the result of decoding the batch that has `header` and `sequence`. If it has
+    /// idempotency keys, the returned future is pending until [`Self::await_key_verdicts`].
     pub(super) async fn start_append(
         &mut self,
         caller: &Caller,
         (topic, partition): (&str, i32),
         (header, sequence): (BatchHeader, ProducerSequence),
         batch: Result<InputBatch<'_>, Refusal>,
+        attempt: Option<Attempt>,
     ) -> PendingAppend {
         let producer_epoch = (sequence.producer_id, sequence.epoch);
         let key = (sequence.producer_id, topic.to_owned(), partition);
+        // A run with an unverified batch must be neither continued nor evicted.
+        if self.runs.len() >= MAX_RUN_COUNT
+            || self.runs.get(&key).is_some_and(|run| run.key_verdict.is_some())
+        {
+            self.await_key_verdicts().await;
+        }
         let previous = self.runs.remove(&key);
         let rewind = previous.as_ref().and_then(|run| run.measure_rewind(sequence));
         let mut run = match previous {
@@ -236,6 +259,15 @@ impl IdempotentProducers {
             Err(refusal) => Err(refusal),
         };
         let pending = match result {
+            Ok(_) if run.key_verdict.is_some() => {
+                let (result_sender, result) = oneshot::channel();
+                let batch =
+                    UnverifiedBatch { run_key: key.clone(), sequence, attempt, result_sender };
+                self.unverified_batches.push(batch);
+                result
+                    .map(|result| result.unwrap_or_else(|_| Err(build_predecessor_error())))
+                    .boxed()
+            }
             Ok(pending) => pending,
             Err(refusal) => {
                 let refusal = self.fail_run(sequence, &mut run, refusal).await;
@@ -255,6 +287,29 @@ impl IdempotentProducers {
         }
         self.runs.insert(key, run);
         pending
+    }
+
+    /// Must complete before the next request starts: a key conflict is a definitive error, after
+    /// which the producer renumbers its later batches.
+    pub(super) async fn await_key_verdicts(&mut self) {
+        for batch in std::mem::take(&mut self.unverified_batches) {
+            let mut run = self.runs.remove(&batch.run_key).expect("an unverified batch has a run");
+            let verdict = run.key_verdict.take().expect("an unverified batch has a key_verdict");
+            let verify = async {
+                let refusal = match verdict.await {
+                    Ok(false) => return Ok(()),
+                    Ok(true) => build_late_conflict_error(),
+                    Err(refusal) => refusal,
+                };
+                Err(self.fail_run(batch.sequence, &mut run, refusal).await)
+            };
+            let result = match batch.attempt {
+                Some(attempt) => attempt.await_step(verify).await,
+                None => verify.await,
+            };
+            self.runs.insert(batch.run_key, run);
+            let _ = batch.result_sender.send(result);
+        }
     }
 
     /// Returns the error that the producer can receive for the last batch of `run`.
@@ -288,9 +343,16 @@ impl IdempotentProducers {
     /// Returns whether no batch of the producer's other partitions is saved and unacknowledged.
     async fn are_other_runs_settled(&self, producer_epoch: (i64, i16)) -> bool {
         for ((producer_id, ..), run) in &self.runs {
-            if (*producer_id, run.epoch) == producer_epoch
-                && run.refused_sequence.is_none()
-                && run.completion.clone().await.is_err()
+            if (*producer_id, run.epoch) != producer_epoch {
+                continue;
+            }
+            if run.refused_sequence.is_none() && run.completion.clone().await.is_err() {
+                return false;
+            }
+            // `fail_run` will replace this conflict with a retriable error.
+            if !run.has_oldest_batch
+                && let Some(verdict) = run.key_verdict.clone()
+                && matches!(verdict.await, Ok(true))
             {
                 return false;
             }

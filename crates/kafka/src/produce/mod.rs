@@ -86,6 +86,7 @@ impl Appender {
             // The name is a slice of the frame, which a copy releases.
             topics.push((topic.name.to_string(), partitions));
         }
+        self.idempotent.await_key_verdicts().await;
         Ok(PendingProduce { topics, has_response: acks != 0, size_bytes })
     }
 
@@ -112,10 +113,15 @@ impl Appender {
             Some(header @ BatchHeader { sequence: Some(sequence), .. }) => {
                 let (partition, app) =
                     ((topic, partition.index), batch.as_ref().map(|batch| batch.app).ok());
-                let start =
-                    self.idempotent.start_append(caller, partition, (header, sequence), batch);
-                let Some(app) = app else { return Ok(start.await) };
-                let attempt = Attempt::start(caller.broker.clone(), app, sequence);
+                let attempt = app.map(|app| Attempt::start(caller.broker.clone(), app, sequence));
+                let start = self.idempotent.start_append(
+                    caller,
+                    partition,
+                    (header, sequence),
+                    batch,
+                    attempt.clone(),
+                );
+                let Some(attempt) = attempt else { return Ok(start.await) };
                 let pending = attempt.await_step(start).await;
                 Ok(attempt.finish_append(pending).boxed())
             }

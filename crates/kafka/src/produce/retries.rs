@@ -31,6 +31,7 @@ struct Failure {
 pub(crate) struct FailedBatches(Mutex<BTreeMap<BatchKey, Failure>>);
 
 /// One transmission of a batch.
+#[derive(Clone)]
 pub(super) struct Attempt {
     broker: Arc<Broker>,
     key: BatchKey,

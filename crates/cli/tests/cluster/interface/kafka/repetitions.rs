@@ -4,13 +4,21 @@ use kafka_protocol::{
     ResponseError::{self, *},
     messages::ProduceRequest,
 };
-use tailfold_bench::kafka_client::build_produce_request;
+use tailfold_bench::{
+    cluster::ManagedCluster,
+    kafka_client::{KafkaConnection, build_produce_request},
+    load::options::BenchOptions,
+};
 use tailfold_kafka::records::{BatchWriter, IDEMPOTENCY_KEY_HEADER, ProducerSequence};
 
+use super::partial_batches::deploy_and_connect;
 use super::support::{
     KEY_COUNT, Peer, assert_input_count, build_batch, build_keyed_batch, parse_code,
 };
-use crate::interface::fixture::Fixture;
+use crate::{
+    interface::fixture::Fixture,
+    support::{BINARY, acquire_cluster_permit},
+};
 
 const TIMESTAMP_MS: i64 = 1_700_000_000_000;
 
@@ -255,6 +263,52 @@ async fn a_key_conflict_within_a_batch_or_a_pipeline_is_never_acknowledged() {
         }
     }
     assert_input_count(&fixture, 10).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_request_that_repeats_a_partition_saves_no_batch_after_a_key_conflict() {
+    let fixture = Fixture::start().await;
+    let peer = &mut Peer::connect(&fixture).await;
+    let get_sequence = peer.create_producer().await;
+    let batches = [(0, "a", Some("p0")), (1, "b", Some("p0")), (2, "c", None)];
+    let topics = batches.into_iter().flat_map(|(index, value, key)| {
+        let batch = build_keyed_batch(value, key).finish_batch(get_sequence(0, index));
+        build_produce_request("echo", batch).topic_data
+    });
+    let request = build_produce_request("echo", Vec::new()).with_topic_data(topics.collect());
+    let responses = peer.send_request(request).await.responses;
+    let results = responses.iter().map(|topic| parse_code(topic.partition_responses[0].error_code));
+    assert_eq!(Vec::from_iter(results), [Ok(()), Err(InvalidRecord), Err(RequestTimedOut)]);
+    assert_input_count(&fixture, 1).await;
+}
+
+/// A known issue: a shard stores one refusal of a stream. With one shard, the second refusal always
+/// replaces the first. aiokafka sends this if the second one's response is lost.
+#[tokio::test(flavor = "multi_thread")]
+#[should_panic(expected = "the valid batch is refused")]
+async fn a_producer_that_keeps_its_epoch_continues_after_a_retry_of_its_second_refused_batch() {
+    let _permit = acquire_cluster_permit().await;
+    let options = BenchOptions::parse_text("--shards 1 --lanes 1").unwrap().cluster;
+    let cluster =
+        ManagedCluster::start(BINARY.as_ref(), &options, Default::default()).await.unwrap();
+    let (_, _, mut peer) = deploy_and_connect(&cluster).await.unwrap();
+    let get_sequence = peer.create_producer().await;
+    let encode_batch =
+        |value, key, index| build_keyed_batch(value, key).finish_batch(get_sequence(0, index));
+    assert_eq!(deliver_batch(&mut peer, encode_batch("a", Some("p0"), 0)).await, Ok(()));
+    for index in [1, 2] {
+        let result = deliver_batch(&mut peer, encode_batch("b", Some("p0"), index)).await;
+        assert_eq!(result, Err(InvalidRecord), "index={index}");
+    }
+    let access = cluster.get_access();
+    let address = access.gateway_urls[0].trim_start_matches("http://");
+    let connection = KafkaConnection::connect(address).await.unwrap();
+    let mut peer =
+        Peer(connection.authenticate(&access.client_config.token.unwrap().0).await.unwrap());
+    assert!(deliver_batch(&mut peer, encode_batch("b", Some("p0"), 2)).await.is_err());
+    let result = deliver_batch(&mut peer, encode_batch("c", None, 3)).await;
+    assert_ne!(result, Err(OutOfOrderSequenceNumber), "the valid batch is refused");
+    assert_eq!(result, Ok(()));
 }
 
 /// The assertions hold whether the gateway's lookup or the shard finds the conflict.

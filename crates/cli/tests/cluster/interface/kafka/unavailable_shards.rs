@@ -6,8 +6,8 @@ use kafka_protocol::{
     ResponseError::{NotLeaderOrFollower, RequestTimedOut},
     messages::ApiVersionsRequest,
 };
-use tailfold_bench::kafka_client::KafkaConnection;
-use tailfold_kafka::records::BatchWriter;
+use tailfold_bench::kafka_client::{KafkaConnection, build_produce_request};
+use tailfold_kafka::records::{BatchWriter, IDEMPOTENCY_KEY_HEADER};
 use tailfold_protocol::GroupId;
 use tokio::time::timeout;
 
@@ -145,6 +145,58 @@ async fn an_earlier_producer_with_stable_sequences_uses_the_available_shards() -
         assert_eq!(info.map(|info| info.input_tail.0 as usize), Some(3 * KEY_COUNT), "{key}");
     }
     Ok(())
+}
+
+/// If each batch awaited the previous one's verdict, the last would start after `BLOCKED_COUNT` of
+/// the gateway's timeouts, which exceeds that of `wait_until`.
+#[tokio::test(flavor = "multi_thread")]
+async fn a_request_starts_all_batches_before_it_awaits_their_key_verdicts() -> anyhow::Result<()> {
+    const BLOCKED_COUNT: usize = 16;
+    let _permit = acquire_cluster_permit().await;
+    let cluster = start_cluster("--log-nodes 6 --replicas 3").await?;
+    let (client, app, mut peer) = deploy_and_connect(&cluster).await?;
+    let map = client.get_cluster_map();
+    let failed_nodes = map.shards[0].replicas[..2].to_vec();
+    let healthy_shard = map.list_shards().find(|shard| {
+        !failed_nodes.iter().all(|node| map.shards[shard.0 as usize].replicas.contains(node))
+    });
+    let [failed_key, healthy_key] = [GroupId(0), healthy_shard.unwrap()].map(|shard| {
+        let mut keys = (0..).map(|number| format!("m{number}"));
+        keys.find(|key| client.locate_shard(app, key) == shard).unwrap()
+    });
+    // The lookup of the idempotency key needs only the healthy shard.
+    let build_batch = |idempotency_key: String, sequence| {
+        let mut batch = BatchWriter::new(0, 0);
+        let header = (IDEMPOTENCY_KEY_HEADER, idempotency_key.as_bytes());
+        batch.push_record(0, healthy_key.as_bytes(), None, &[header]);
+        (1..KEY_COUNT as i64)
+            .for_each(|offset| batch.push_record(offset, failed_key.as_bytes(), None, &[]));
+        batch.finish_batch(sequence)
+    };
+    let mut topics = Vec::new();
+    for index in 0..=BLOCKED_COUNT {
+        let get_sequence = peer.create_producer().await;
+        let batch = build_batch(format!("a{index}"), get_sequence(0, 0));
+        wait_until("the producer's first batch is saved", async || {
+            peer.produce_batch("echo", batch.clone()).await.is_ok()
+        })
+        .await?;
+        let batch = build_batch(format!("b{index}"), get_sequence(0, 1));
+        topics.extend(build_produce_request("echo", batch).topic_data);
+    }
+    cluster.kill_nodes(&failed_nodes)?;
+    let has_input_count = async |expected: usize| {
+        let info = client.describe_workload(app, &healthy_key).await;
+        info.ok().flatten().is_some_and(|info| info.input_tail.0 as usize == expected)
+    };
+    let batch_count = topics.len();
+    wait_until("the healthy shard has a leader", async || has_input_count(batch_count).await)
+        .await?;
+    peer.0.send_request(&build_produce_request("echo", Vec::new()).with_topic_data(topics)).await?;
+    wait_until("the healthy shard has a part of every batch", async || {
+        has_input_count(2 * batch_count).await
+    })
+    .await
 }
 
 /// A known issue: this client does not name itself, like kafkajs. The unavailable shard can hold
