@@ -175,7 +175,8 @@ impl StreamState {
 pub struct StreamReport {
     /// The default if the shard does not know the stream.
     pub state: StreamState,
-    /// The time of the stream's last part in any epoch. The default if the shard knows of none.
+    /// The time of the stream's last part in any epoch, except for duplicates with evidence. The default
+    /// if the shard knows of none.
     pub last_active_at: Timestamp,
     /// The latest activity of any stream of the application that the shard has removed.
     pub expired_through: Option<Timestamp>,

@@ -13,7 +13,7 @@ use tailfold_protocol::{
         history::SavedBatch,
         sequences::{MIN_STREAM_LIFETIME, PartHeader, PartVerdict, StreamReport, StreamState},
     },
-    version::{FormatVersion, since_v3},
+    version::{FormatVersion, since_v3, since_v4},
 };
 
 /// The lifetime of an idle stream before format version 3, and its minimum from then on.
@@ -42,11 +42,15 @@ impl StreamRules {
 #[derive(Debug, Default, Serialize, Deserialize)]
 struct Stream {
     state: StreamState,
-    /// The time of the last part, or else of the entry's creation.
+    /// The time of the last part that did not set `repeated_at`, or else of the entry's creation.
     last_active_at: Timestamp,
     /// Whether the entry has received a part, in any epoch.
     #[serde(default, with = "since_v3")]
     has_received_part: bool,
+    /// The time of the last duplicate part with evidence. It is not reported, because the producer can
+    /// still hold later batches that another shard saved long before.
+    #[serde(default, with = "since_v4")]
+    repeated_at: Timestamp,
 }
 
 impl Stream {
@@ -54,8 +58,12 @@ impl Stream {
         self.has_received_part || self.state.get_saved_end() > 0
     }
 
+    fn get_last_part_time(&self) -> Timestamp {
+        self.last_active_at.max(self.repeated_at)
+    }
+
     fn is_idle_for(&self, duration: Duration, time: Timestamp) -> bool {
-        time.duration_since(self.last_active_at) >= duration
+        time.duration_since(self.get_last_part_time()) >= duration
     }
 }
 
@@ -138,7 +146,9 @@ impl Streams {
         let stream = self.open_stream(id, rules)?;
         let verdict = stream.state.accept_part(header);
         // A refused part leaves no sequence here, so it must not hide any shard's removal of the stream.
-        if header.evidence.is_none() || verdict.is_ok() {
+        if header.evidence.is_some() && verdict == Ok(PartVerdict::Duplicate) {
+            stream.repeated_at = rules.time;
+        } else if header.evidence.is_none() || verdict.is_ok() {
             stream.last_active_at = rules.time;
             stream.has_received_part = rules.version >= FormatVersion::V3;
         }
@@ -173,7 +183,7 @@ impl Streams {
         }
         self.remove_streams(time.saturating_sub(rules.audit_horizon.max(DAY)));
         if let Some(index) = self.by_id.len().checked_sub(kept_count + 1) {
-            let mut times = Vec::from_iter(self.by_id.values().map(|stream| stream.last_active_at));
+            let mut times = Vec::from_iter(self.by_id.values().map(Stream::get_last_part_time));
             let (_, last_excess_time, _) = times.select_nth_unstable(index);
             let through = time.saturating_sub(MIN_STREAM_LIFETIME).min(*last_excess_time);
             self.evicted_through = self.remove_streams(through).max(self.evicted_through);
@@ -182,8 +192,8 @@ impl Streams {
 
     /// Removes the streams without activity after `through`, and returns their latest activity.
     fn remove_streams(&mut self, through: Timestamp) -> Option<Timestamp> {
-        let removed = self.by_id.extract_if(.., |_, stream| stream.last_active_at <= through);
-        let last_active_at = removed.map(|(_, stream)| stream.last_active_at).max();
+        let removed = self.by_id.extract_if(.., |_, stream| stream.get_last_part_time() <= through);
+        let last_active_at = removed.map(|(_, stream)| stream.get_last_part_time()).max();
         self.expired_through = self.expired_through.max(last_active_at);
         last_active_at
     }
@@ -208,7 +218,11 @@ impl Streams {
 
 #[cfg(test)]
 mod tests {
-    use tailfold_protocol::kafka::{KafkaProducerId, history::PartEvidence, sequences::BatchId};
+    use tailfold_protocol::kafka::{
+        KafkaProducerId,
+        history::PartEvidence,
+        sequences::{BatchId, FirstBatch, Pipeline, ResumeError},
+    };
 
     use super::*;
 
@@ -311,6 +325,55 @@ mod tests {
             streams.accept_part(build_id(0), &header, &build_rules(DAY)).unwrap_err();
             assert_eq!(streams.build_report(build_id(0)).last_active_at, first_rules.time);
         }
+    }
+
+    /// Batch 0 is for shard 1, and batch 1 for shard 0, which saves it at once and later evicts the stream.
+    /// Shard 1 receives batch 0 at each of `times`. The producer then retries batch 1.
+    fn retry_batch_after_eviction(times: &[Duration]) -> Option<ResumeError> {
+        let build_batch = |first| BatchId { first, end: first + 1, checksum: 0 };
+        let send_part = |streams: &mut Streams, first, elapsed| {
+            let (batch, rules) = (build_batch(first), build_rules(elapsed));
+            let evidence = PartEvidence { pipeline_id: 7, whole_batch: batch, fingerprints: None };
+            let header = PartHeader {
+                epoch: 0,
+                batch,
+                record_count: 1,
+                predecessor_end: 0,
+                complete_end: 0,
+                start: 0,
+                expired_through: None,
+                evidence: Some(evidence),
+            };
+            streams.resume_stream(build_id(0), (0, Some(7)), &rules).unwrap();
+            streams.accept_part(build_id(0), &header, &rules).unwrap();
+        };
+        let mut shards = [Streams::default(), Streams::default()];
+        send_part(&mut shards[0], 1, Duration::ZERO);
+        times.iter().for_each(|elapsed| send_part(&mut shards[1], 0, *elapsed));
+        shards[0].expire_streams(&StreamRules { max_stream_count: Some(1), ..build_rules(DAY) });
+        let created_at = build_rules(Duration::ZERO).time;
+        let first_batch = FirstBatch {
+            epoch: 0,
+            id: build_batch(1),
+            is_oldest_pending: true,
+            follows_refusal: false,
+            created_at,
+            allocated_at: created_at,
+        };
+        let reports = shards.map(|streams| streams.build_report(build_id(0)));
+        Pipeline::resume(&first_batch, &reports).err()
+    }
+
+    #[test]
+    fn a_late_retry_in_one_shard_does_not_hide_an_eviction_in_another() {
+        let error = retry_batch_after_eviction(&[Duration::ZERO, DAY]);
+        assert_eq!(error, Some(ResumeError::StateRemoved));
+    }
+
+    #[test]
+    #[should_panic(expected = "batch 1 would be saved again")]
+    fn a_late_first_save_in_one_shard_does_not_hide_an_eviction_in_another() {
+        assert!(retry_batch_after_eviction(&[DAY]).is_some(), "batch 1 would be saved again");
     }
 
     #[test]
