@@ -8,6 +8,7 @@ mod producers;
 mod repetitions;
 mod restore;
 mod seeks;
+mod slow_disks;
 mod stale_commits;
 pub(super) mod support;
 mod unavailable_shards;
