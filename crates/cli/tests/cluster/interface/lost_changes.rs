@@ -54,7 +54,12 @@ async fn a_release_waits_for_the_shards_that_have_a_lost_deployment() {
 
     let (client, current) = rewind_groups(&mut fixture.cluster, &[GroupId(0)]).await;
     let result = client.with_timeout(Duration::from_secs(2)).roll_back("echo", None).await;
-    assert!(matches!(result, Err(Error::Unavailable(_))), "{result:?}");
+    match result {
+        Err(Error::Unavailable(_)) => {}
+        // The timeout can end while a retry of the refused request is unanswered.
+        Err(Error::OutcomeUnknown(cause)) if cause.contains("has not yet returned") => {}
+        other => panic!("{other:?}"),
+    }
     fixture.cluster.start_node(current, &[]).unwrap();
     let app = client.find_application("echo").await.unwrap();
     let is_restored =
