@@ -42,10 +42,10 @@ timeout renumbered them. Now responses say which shards are at the quota, and th
 need a seal, which would block clients that reuse the sequence, so the error stays retriable. A full disk refuses the start of a pipeline.
 
 **A key conflict is a warning in `status`.** A response has one result for a batch, and it can be lost, so the shard records the conflict.
-bug-kafka-key-conflict.md later made it an error too.
+bugs/kafka-key-conflict.md later made it an error too.
 
 **Not built: recognizing renumbered records by content.** Two records with equal timestamps, keys and values are legal, so it would
-trade duplicates for losses. bug-kafka-renumbered-records.md fails the producer instead.
+trade duplicates for losses. bugs/kafka-renumbered-records.md fails the producer instead.
 
 ## Wrong guesses
 

@@ -61,6 +61,6 @@ every record of a session after its first conflict. A run then saves record N on
 ## What remains
 
 - Many repeated keys from a pipe, `--idempotency-field` or another client still cost that time in each replica's lane.
-- After all of a workload's keys have expired, a second run is [not always recognized](bug-prefix-after-key-expiry.md).
+- After all of a workload's keys have expired, a second run is [not always recognized](bugs/prefix-after-key-expiry.md).
 - The search can miss the keys of a file that 0.1.0 appended only in part, if more lines of a workload were
   removed since than were saved.

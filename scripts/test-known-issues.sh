@@ -1,5 +1,5 @@
 #!/usr/bin/env bash
-# Runs the tests of the README's known issues, and passes its arguments to tests/known-issues/run.py.
+# Runs the tests of docs/known-issues.md, and passes its arguments to tests/known-issues/run.py.
 # Needs root for namespaces and loop mounts, Python 3.11, Node.js and micromamba, and apt-get if a
 # tool is missing.
 set -euo pipefail

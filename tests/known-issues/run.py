@@ -1,4 +1,4 @@
-"""Runs the tests of the README's known issues. Each must fail with its symptom in symptoms.toml."""
+"""Runs the tests of docs/known-issues.md. Each must fail with its symptom in symptoms.toml."""
 
 import argparse
 import os
@@ -17,20 +17,20 @@ DIRECTORY = Path(__file__).resolve().parent
 PORTS_PER_JOB = 200
 TIMEOUT_S = 900
 EXIT_DESCRIPTIONS = {
-    0: "the issue is absent; if it is fixed, delete its script, its symptom and its README row",
+    0: "the issue is absent; if it is fixed, delete its script, its symptom and its entry",
     1: "another symptom",
     2: "set-up failure",
 }
 
 
 def load_symptoms() -> dict[str, str]:
-    """Return each test's regular expression. The scripts and the README must name the same
+    """Return each test's regular expression. The scripts and the page must name the same
     tests."""
     symptoms = tomllib.loads((DIRECTORY / "symptoms.toml").read_text())
     script_names = {path.stem for path in DIRECTORY.glob("*-*.py")}
-    readme = (DIRECTORY.parents[1] / "README.md").read_text()
-    readme_names = set(re.findall(r"tests/known-issues/([\w-]+)\.py", readme))
-    for source, names in ("the scripts", script_names), ("README.md", readme_names):
+    page = (DIRECTORY.parents[1] / "docs/known-issues.md").read_text()
+    page_names = set(re.findall(r"tests/known-issues/([\w-]+)\.py", page))
+    for source, names in ("the scripts", script_names), ("docs/known-issues.md", page_names):
         if difference := names ^ symptoms.keys():
             sys.exit(f"symptoms.toml and {source} differ in {sorted(difference)}")
     return symptoms

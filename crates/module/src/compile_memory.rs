@@ -4,7 +4,7 @@
 //! table for each local and each block result, with an entry for every basic block up to the last use.
 //! Each branch also passes the locals that its target block has changed as arguments. An operator that
 //! can trap adds basic blocks, because the code checks for the trap itself.
-//! The constants are measured; see journal/bug-compilation-exhausts-memory.md.
+//! The constants are measured; see journal/bugs/compilation-exhausts-memory.md.
 
 use std::ops::Range;
 

@@ -1,7 +1,7 @@
 //! Compares the answers of `query`, which can depend on the order of a hash map.
 //!
 //! Each new hash map has another seed, so repeated imports into one instance show which fields of the
-//! answer depend on an order. See journal/bug-query-depends-on-map-order.md.
+//! answer depend on an order. See journal/bugs/query-depends-on-map-order.md.
 
 use std::{
     cell::RefCell,

@@ -1,7 +1,7 @@
 //! Tells a change of a state's layout from a loss that has the same form in JSON.
 //!
 //! A removed field looks like a dropped entry of a map or another variant of an enum, and a converted
-//! value like an overwritten one. See journal/bug-migration-check-excuses-lost-values.md.
+//! value like an overwritten one. See journal/bugs/migration-check-excuses-lost-values.md.
 
 use std::collections::{BTreeMap, HashMap, HashSet};
 

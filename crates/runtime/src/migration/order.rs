@@ -1,7 +1,7 @@
 //! Finds the arrays that a migration has reordered, and builds the states that show which are sets.
 //!
 //! JSON does not tell a set, whose order means nothing, from a list or a tuple. A module does: it
-//! drops a repeated element when it imports a set. See journal/bug-migration-swaps-tuple-fields.md.
+//! drops a repeated element when it imports a set. See journal/bugs/migration-swaps-tuple-fields.md.
 
 use std::{
     collections::{HashMap, HashSet, VecDeque},
