@@ -167,6 +167,11 @@ impl WorkloadInstance {
         }
     }
 
+    /// Advances the capture in progress on a job's thread, before the job folds.
+    pub fn advance_capture_in_job(&mut self) {
+        self.continue_capture(usize::MAX);
+    }
+
     /// Runs each migration together with the next transaction, so that the instance is never left
     /// between the two. The task's run must contain the next input.
     pub fn run_task(&mut self, task: &mut FoldTask) -> Result<FoldCost, RuntimeError> {

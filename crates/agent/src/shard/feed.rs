@@ -10,11 +10,10 @@ use tailfold_protocol::{
 };
 
 use super::{
-    Scope,
     queues::Queues,
     table::{PREFETCH_GROUP_SIZE, Slots},
 };
-use crate::priority::Priority;
+use crate::{priority::Priority, scope::Scope};
 
 /// About the size of one group of small inputs.
 const PREFETCHED_FEED_BYTES: usize = 2048;

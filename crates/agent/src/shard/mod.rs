@@ -2,12 +2,10 @@
 
 mod feed;
 mod queues;
-mod scope;
 mod table;
 
 use std::{collections::BTreeMap, time::Duration};
 
-pub use scope::Scope;
 use tailfold_protocol::{
     AppId, ConnectionId, Digest, Error, MonotonicTime, RequestId, Term, WorkloadIndex,
     agent::{AgentMessage, Load, Notice, Utilization},
@@ -19,18 +17,15 @@ use tailfold_protocol::{
     time::select_earliest,
 };
 
-use self::{
-    feed::handle_feed,
-    queues::Queues,
-    scope::{Catalog, HotWorkloads, Usage},
-    table::Slots,
-};
+use self::{feed::handle_feed, queues::Queues, table::Slots};
 use crate::{
     application_table::ApplicationTable,
     fetcher::{Fetcher, Resource},
     guest_pool::FlowKey,
     host::{Host, JobResult},
+    load::HotWorkloads,
     port::Port,
+    scope::{Catalog, Scope, Usage},
     slot::Queue,
     uploader::Uploader,
 };
@@ -293,11 +288,10 @@ impl Shard {
         let to_load = |fold_ns: u64| {
             u32::try_from(fold_ns.saturating_mul(1000) / period_us).unwrap_or(u32::MAX)
         };
-        self.hot_workloads.period_number += 1;
-        let mut hottest: Vec<_> = (self.hot_workloads.indexes.drain(..))
+        let mut hottest: Vec<_> = (self.hot_workloads.end_period())
             .filter_map(|index| {
                 let slot = self.slots.find_slot(index).filter(|slot| slot.is_owner())?;
-                Some((index, to_load(slot.load_ns)))
+                Some((index, to_load(slot.load.get_fold_ns())))
             })
             .collect();
         hottest.sort_unstable_by_key(|(index, load)| (std::cmp::Reverse(*load), *index));

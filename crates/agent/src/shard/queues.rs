@@ -10,12 +10,10 @@ use tailfold_protocol::{
     AppId, MonotonicTime, WorkloadIndex, throttle::ThrottledResource, time::select_earliest,
 };
 
-use super::{
-    Scope,
-    table::{PREFETCH_GROUP_SIZE, Slots},
-};
+use super::table::{PREFETCH_GROUP_SIZE, Slots};
 use crate::{
     priority::Priority,
+    scope::Scope,
     slot::{Queue, Slot, WakeCondition},
 };
 

@@ -8,7 +8,7 @@ use super::{InstanceState, Residency, Slot};
 use crate::{
     inputs::InputQueue,
     memory::{Footprint, Pressure},
-    shard::Scope,
+    scope::Scope,
 };
 
 /// An unassigned instance stays this long, in case its workload returns.

@@ -16,7 +16,7 @@ use crate::{
     guest_pool::Tier,
     instance::{FoldCost, FoldTask, GAS_PER_US},
     priority::Priority,
-    shard::Scope,
+    scope::Scope,
 };
 
 const INLINE_QUANTUM_NS: u64 = 500_000;
@@ -37,8 +37,6 @@ const REDUCED_ALLOWANCE_DIVISOR: u64 = 16;
 const JOB_GROWTH_BYTES: usize = 1 << 20;
 /// A migration allocates the exported state, the imported one, and its export for the comparison.
 const MIGRATION_COPY_COUNT: usize = 3;
-/// The fold time in one period from which a workload can be in a load report.
-const HOT_LOAD_NS: u64 = 10_000_000;
 
 impl Slot {
     /// Returns whether the input was folded at once.
@@ -93,60 +91,7 @@ impl Slot {
         if is_reduced { gas / REDUCED_ALLOWANCE_DIVISOR } else { gas }
     }
 
-    /// Does one quantum of the work that is not done when an input arrives.
-    pub fn run(&mut self, scope: &mut Scope<'_>) -> WakeCondition {
-        if self.role.is_none() {
-            return WakeCondition::Event;
-        }
-        if scope.now < self.retry_at {
-            return WakeCondition::Retry;
-        }
-        self.discard_outdated_instance(scope);
-        let condition = self
-            .restore_instance(scope)
-            .min(self.answer_queries(scope))
-            .min(self.fold_inputs(scope));
-        let had_instance = !matches!(self.instance, InstanceState::Absent);
-        let fold_limit = self.get_fold_limit();
-        self.flush_results(scope);
-        let fallback = match self.instance {
-            InstanceState::Absent if had_instance => WakeCondition::Retry,
-            // A standby has reached a snapshot point, and continues to the next.
-            InstanceState::Present(_) if self.get_fold_limit() > fold_limit => WakeCondition::Run,
-            _ => WakeCondition::Event,
-        };
-        let condition = condition.min(self.advance_snapshot(scope));
-        self.end_probation(scope);
-        condition.min(self.fetch_history(scope)).min(fallback)
-    }
-
-    /// Returns whether [`Self::run`] can have work after [`Self::flush_results`].
-    #[inline]
-    pub fn has_work(&self) -> bool {
-        match &self.instance {
-            InstanceState::Present(instance) => {
-                instance.is_capturing
-                    || self.snapshot.is_deferred
-                    || self.is_awaiting_resend
-                    || self.queries.is_some()
-                    || instance.get_offset() < self.input_tail
-            }
-            _ => true,
-        }
-    }
-
-    /// A standby stays at the committed position, so that it can stop at a snapshot point. It has none
-    /// among timers, so it enters a series of them as soon as the first has committed.
-    fn get_fold_limit(&self) -> InputOffset {
-        let committed_end = self.committed.offset + u64::from(self.committed.timer_count > 0);
-        match self.is_owner() {
-            true => self.input_tail,
-            false => (self.snapshot.targets.first())
-                .map_or(committed_end, |target| target.next_input_offset),
-        }
-    }
-
-    fn fold_inputs(&mut self, scope: &mut Scope<'_>) -> WakeCondition {
+    pub(super) fn fold_inputs(&mut self, scope: &mut Scope<'_>) -> WakeCondition {
         let limit = self.get_fold_limit();
         let InstanceState::Present(instance) = &mut self.instance else {
             return WakeCondition::Event;
@@ -226,7 +171,7 @@ impl Slot {
             std::mem::replace(&mut self.instance, InstanceState::Absent)
         {
             self.spawn_job(scope, request, task.run.get_end(), move || {
-                instance.continue_capture(usize::MAX);
+                instance.advance_capture_in_job();
                 let cost = instance.run_task(&mut task)?;
                 Ok((instance, cost, Some(task.run)))
             });
@@ -275,13 +220,14 @@ impl Slot {
             Ok(cost) => {
                 scope.host.input_count += cost.input_count;
                 if cost.transaction_count > 1 || cost.total_ns >= JOB_OVERHEAD_NS {
-                    self.snapshot.input_ns = cost.total_ns / cost.transaction_count.max(1);
+                    self.snapshot.record_input_time(cost.total_ns / cost.transaction_count.max(1));
                 }
                 self.is_worth_job = cost.max_input_ns >= JOB_OVERHEAD_NS;
                 self.record_utilization(scope, &cost);
                 // An input that takes long has a thread of its own, so a move would gain nothing.
                 if cost.max_input_ns <= JOB_QUANTUM_NS {
-                    self.record_load(scope, cost.total_ns);
+                    scope.hot_workloads.record_fold(self.index, &mut self.load, cost.total_ns);
+                    scope.host.fold_ns += cost.total_ns;
                 }
                 if cost.wasted_ns > 0 {
                     (self.has_cheap_inputs, self.heavy_until) = (false, MonotonicTime(u64::MAX));
@@ -307,18 +253,5 @@ impl Slot {
         {
             scope.host.fold_time_meter.record_time(self.app, cost.total_ns);
         }
-    }
-
-    #[inline]
-    fn record_load(&mut self, scope: &mut Scope<'_>, duration_ns: u64) {
-        let hot = &mut *scope.hot_workloads;
-        if std::mem::replace(&mut self.load_period_number, hot.period_number) != hot.period_number {
-            self.load_ns = 0;
-        }
-        if (self.load_ns..self.load_ns + duration_ns).contains(&HOT_LOAD_NS) {
-            hot.indexes.push(self.index);
-        }
-        self.load_ns += duration_ns;
-        scope.host.fold_ns += duration_ns;
     }
 }

@@ -9,7 +9,7 @@ use crate::{
     host::{Completion, JobResult},
     inputs::InputRun,
     instance::{FoldCost, WorkloadInstance},
-    shard::Scope,
+    scope::Scope,
 };
 
 impl Slot {

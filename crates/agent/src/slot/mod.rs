@@ -19,6 +19,7 @@ mod query;
 mod queue_flags;
 mod restore;
 mod revision;
+mod run;
 mod snapshot;
 
 use std::{fmt::Display, sync::Arc, time::Duration};
@@ -40,8 +41,8 @@ pub use self::{
 };
 use self::{restore::Restore, snapshot::SnapshotState};
 use crate::{
-    SpeculationDefect, inputs::InputQueue, instance::WorkloadInstance, memory::Footprint,
-    priority::Priority, shard::Scope,
+    SpeculationDefect, inputs::InputQueue, instance::WorkloadInstance, load::WorkloadLoad,
+    memory::Footprint, priority::Priority, scope::Scope,
 };
 
 /// A report is sent early when its steps reach this size.
@@ -100,9 +101,7 @@ pub struct Slot {
     /// Whether a step has committed since the instance was created.
     has_committed: bool,
     revision: Revision,
-    load_period_number: u32,
-    /// The estimated fold time in the shard's period `load_period_number`.
-    pub load_ns: u64,
+    pub load: WorkloadLoad,
     pub used_at: MonotonicTime,
     instance: InstanceState,
     inputs: InputQueue,
@@ -142,8 +141,7 @@ impl Slot {
             residency: Residency::Normal,
             used_at: MonotonicTime(0),
             swept_at: MonotonicTime(0),
-            load_ns: 0,
-            load_period_number: 0,
+            load: WorkloadLoad::default(),
             instance: InstanceState::Absent,
             inputs: InputQueue::default(),
             input_tail: InputOffset(0),
@@ -222,6 +220,7 @@ impl Slot {
             self.key = assignment.key.as_str().into();
         }
         self.adopt_revision(scope, &assignment);
+        self.snapshot.handle_assignment(&assignment);
         if assignment.input_tail > self.input_tail {
             // The inputs that were not pushed can be live.
             self.priority = Priority::Live;
@@ -239,9 +238,6 @@ impl Slot {
         (self.input_tail, self.committed, self.sent) = (assignment.input_tail, point, point);
         (self.is_ready_notice_due, self.has_requested_standby, self.is_awaiting_verdicts) =
             (true, false, false);
-        self.snapshot.targets = Vec::new();
-        self.snapshot.stored_offset = assignment.snapshot_offset;
-        self.snapshot.assigned_point = point;
         let current_ready_point = self.get_ready_point();
         if let InstanceState::InJob { ready_point, .. } = &mut self.instance {
             *ready_point = current_ready_point;
@@ -295,8 +291,7 @@ impl Slot {
             && !self.is_awaiting_verdicts
             && !self.is_awaiting_resend
             && self.residency != Residency::Probation
-            && self.snapshot.captured.is_none()
-            && !self.snapshot.is_deferred
+            && !self.snapshot.is_waiting_for_commit()
             && instance.get_offset() >= self.input_tail
         {
             instance.results.trim(self.committed);

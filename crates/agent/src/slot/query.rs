@@ -16,7 +16,7 @@ use super::{InstanceState, Slot, WakeCondition};
 use crate::{
     guest_pool::{JobRequest, Tier},
     instance::{FoldCost, estimate_gas_ns},
-    shard::Scope,
+    scope::Scope,
 };
 
 const INLINE_ANSWER_BYTES: usize = 64 << 10;

@@ -14,7 +14,7 @@ use crate::{
     inputs::InputRun,
     instance::{FoldCost, WorkloadInstance},
     priority::Priority,
-    shard::Scope,
+    scope::Scope,
 };
 
 /// The time that the event loop is charged for the instance of a new workload.

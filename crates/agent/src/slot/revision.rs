@@ -8,7 +8,7 @@ use tailfold_protocol::{
 };
 
 use super::{InstanceState, Slot, WakeCondition};
-use crate::shard::Scope;
+use crate::scope::Scope;
 
 /// A shard ignores the notice until format version 2 is active.
 const INVALID_MODULE_NOTICE_INTERVAL: Duration = Duration::from_secs(1);

@@ -9,7 +9,11 @@
 //! In a long series of timers before one input, the owner takes snapshots that only restores use.
 
 use tailfold_protocol::{
-    InputOffset, agent::Notice, machine::JobClass, step::Position, timer::FoldPoint,
+    InputOffset,
+    agent::{Assignment, Notice},
+    machine::JobClass,
+    step::Position,
+    timer::FoldPoint,
     version::FormatVersion,
 };
 use tailfold_runtime::{CapturedSnapshot, EncodedSnapshot};
@@ -19,7 +23,7 @@ use crate::{
     host::{Completion, JobResult},
     instance::WorkloadInstance,
     schedule::LONG_REPLAY_NS,
-    shard::Scope,
+    scope::Scope,
     uploader::estimate_upload_duration,
 };
 
@@ -56,6 +60,24 @@ pub(super) struct SnapshotState {
     interval_ns: u64,
     /// The offset of the last capture, if no step declares it and no input has followed it.
     undeclared_offset: Option<InputOffset>,
+}
+
+impl SnapshotState {
+    pub fn handle_assignment(&mut self, assignment: &Assignment) {
+        self.targets = Vec::new();
+        self.stored_offset = assignment.snapshot_offset;
+        self.assigned_point = assignment.position.get_point();
+    }
+
+    #[inline]
+    pub fn is_waiting_for_commit(&self) -> bool {
+        self.captured.is_some() || self.is_deferred
+    }
+
+    #[inline]
+    pub fn record_input_time(&mut self, input_ns: u64) {
+        self.input_ns = input_ns;
+    }
 }
 
 fn is_small(instance: &WorkloadInstance) -> bool {

@@ -3,8 +3,7 @@
 use std::collections::BTreeMap;
 
 use tailfold_protocol::{
-    AppId, DeploymentId, Digest, MonotonicTime, WorkloadIndex, deployment::Deployment,
-    machine::Network,
+    AppId, DeploymentId, Digest, MonotonicTime, deployment::Deployment, machine::Network,
 };
 use tailfold_runtime::Program;
 
@@ -12,6 +11,7 @@ use crate::{
     application_table::ApplicationTable,
     fetcher::{Fetcher, Resource},
     host::Host,
+    load::HotWorkloads,
     port::Port,
     uploader::Uploader,
 };
@@ -35,13 +35,6 @@ impl Usage {
     pub fn has_result_space(&self, has_cheap_inputs: bool) -> bool {
         self.result_bytes < MAX_RESULT_SHARE_BYTES * if has_cheap_inputs { 4 } else { 1 }
     }
-}
-
-/// The workloads whose fold time in the current period is high enough for a load report.
-#[derive(Default)]
-pub struct HotWorkloads {
-    pub period_number: u32,
-    pub indexes: Vec<WorkloadIndex>,
 }
 
 pub struct Scope<'a> {
