@@ -13,9 +13,7 @@ pub const MAX_STACK_SIZE: u32 = 128 << 10;
 pub fn check_limits(limits: &GuestLimits) -> Result<(), ValidationError> {
     let (max_gas, max_stack_size) = match limits.sandbox_version {
         FormatVersion::V1 => (10_000_000_000, 32 << 10),
-        FormatVersion::V2 | FormatVersion::V3 | FormatVersion::V4 => {
-            (1_000_000_000_000, MAX_STACK_SIZE)
-        }
+        _ => (1_000_000_000_000, MAX_STACK_SIZE),
     };
     let ranges = [
         ("gas_per_input", limits.gas_per_input, 1, max_gas),

@@ -5,7 +5,7 @@
 //!
 //! # Changing a format
 //!
-//! - A new field takes `#[serde(default, with = "since_v4")]`. Its default must mean version 3's
+//! - A new field takes `#[serde(default, with = "since_v5")]`. Its default must mean version 4's
 //!   behavior.
 //! - A new enum variant goes last. The codec refuses to encode it in an older version.
 //! - A new error names its substitute in `Error::find_substitute`.
@@ -39,15 +39,17 @@ pub enum FormatVersion {
     V3 = 3,
     /// Release 0.4.
     V4 = 4,
+    /// Release 0.5.
+    V5 = 5,
 }
 
 impl FormatVersion {
     /// The version of new clusters, and of every encoding that stays in memory.
-    pub const LATEST: Self = Self::V4;
+    pub const LATEST: Self = Self::V5;
     /// The oldest version of a connection and of a new entry. Older data only opens and replays.
     pub const OLDEST_LIVE: Self = Self::V2;
     /// The versions that this release reads and writes, oldest first.
-    pub const SUPPORTED: [Self; 4] = [Self::V1, Self::V2, Self::V3, Self::V4];
+    pub const SUPPORTED: [Self; 5] = [Self::V1, Self::V2, Self::V3, Self::V4, Self::V5];
 
     /// Refuses `feature` with [`Error::VersionNotActive`] unless `self`, the active version, is at
     /// least `required`. `feature` starts the error's sentence, as in "pausing a workload".
@@ -142,22 +144,32 @@ macro_rules! define_field_module {
 define_field_module!(since_v2, V2);
 define_field_module!(since_v3, V3);
 define_field_module!(since_v4, V4);
+define_field_module!(since_v5, V5);
 
-/// Like [`since_v4`], but also a lossless encoding omits the field, which an older peer can do without.
-pub(crate) mod optional_since_v4 {
-    use serde::{Serialize, Serializer};
+/// Defines a module like `$base` for an `Option` that an older peer can do without. Also a lossless
+/// encoding omits it.
+macro_rules! define_optional_field_module {
+    ($name:ident, $base:ident, $version:ident) => {
+        #[doc = concat!("Like [`", stringify!($base), "`], but also a lossless encoding omits the field.")]
+        pub mod $name {
+            use serde::{Serialize, Serializer};
 
-    pub use super::since_v4::deserialize;
-    use super::{FormatVersion, Scope, since_v4};
+            pub use super::$base::deserialize;
+            use super::{FormatVersion, Scope, $base};
 
-    pub fn serialize<T: Serialize, S: Serializer>(
-        value: &Option<T>,
-        serializer: S,
-    ) -> Result<S::Ok, S::Error> {
-        let is_sent = Scope::get_current().version >= FormatVersion::V4;
-        since_v4::serialize(&value.as_ref().filter(|_| is_sent), serializer)
-    }
+            pub fn serialize<T: Serialize, S: Serializer>(
+                value: &Option<T>,
+                serializer: S,
+            ) -> Result<S::Ok, S::Error> {
+                let is_sent = Scope::get_current().version >= FormatVersion::$version;
+                $base::serialize(&value.as_ref().filter(|_| is_sent), serializer)
+            }
+        }
+    };
 }
+
+define_optional_field_module!(optional_since_v4, since_v4, V4);
+define_optional_field_module!(optional_since_v5, since_v5, V5);
 
 /// For a field that reports a version. A peer receives at most the version of its connection,
 /// since it cannot decode a later one.

@@ -32,7 +32,7 @@ impl ShardState {
         match version {
             // The workloads stay marked as changed, so the first later checkpoint has them all.
             FormatVersion::V1 => write_value(version, &CheckpointV1::from(&*self), &mut bytes),
-            FormatVersion::V2 | FormatVersion::V3 | FormatVersion::V4 => {
+            _ => {
                 if store.begin_workload_rewrite() {
                     self.workloads.mark_all_changed();
                 }
@@ -55,9 +55,7 @@ impl ShardState {
         let version = read_version_marker(&mut bytes)?;
         Ok(match version {
             FormatVersion::V1 => decode_value_in::<CheckpointV1>(version, bytes)?.into(),
-            FormatVersion::V2 | FormatVersion::V3 | FormatVersion::V4 => {
-                Self { workloads, ..decode_value_in(version, bytes)? }
-            }
+            _ => Self { workloads, ..decode_value_in(version, bytes)? },
         })
     }
 }

@@ -1,4 +1,4 @@
-image: tailfold:0.4.0
+image: tailfold:0.5.0
 # True only until a new cluster has started. Afterward, a log node with an empty volume copies its
 # data from its peers.
 bootstrap: false

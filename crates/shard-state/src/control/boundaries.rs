@@ -28,9 +28,7 @@ impl Workload {
         let newer = releases.list_after(self.input_deployment).iter().map(|newer| newer.id);
         let path = match version {
             FormatVersion::V1 => newer.collect(),
-            FormatVersion::V2 | FormatVersion::V3 | FormatVersion::V4 => {
-                releases.select_path(&self.key, self.predict_last_running(), newer)
-            }
+            _ => releases.select_path(&self.key, self.predict_last_running(), newer),
         };
         // The workload's timers run on each deployment until the next starts, unless it is withdrawn.
         let has_start = !releases.is_withdrawn(self.predict_last_running());
