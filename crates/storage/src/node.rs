@@ -2,7 +2,7 @@
 
 use std::{path::Path, sync::Arc};
 
-use tailfold_protocol::archive::ArchiveConfig;
+use tailfold_protocol::{archive::ArchiveConfig, bulk::BulkBudget};
 
 use crate::{
     StorageError, StoreConfig,
@@ -33,6 +33,7 @@ pub struct Storage {
     pub(crate) memtable_pools: Arc<MemtablePools>,
     pub(crate) key_filter_quota: Arc<Quota>,
     pub(crate) archive_job_quota: Arc<Quota>,
+    pub(crate) bulk_budget: Arc<BulkBudget>,
 }
 
 impl Storage {
@@ -50,6 +51,7 @@ impl Storage {
             memtable_pools: Arc::new(MemtablePools::new(config.seal_size_bytes)),
             key_filter_quota: Quota::new(config.key_filter_size_bytes),
             archive_job_quota: Quota::new(MAX_ARCHIVE_JOB_COUNT),
+            bulk_budget: Arc::default(),
             config: Arc::new(config),
         }
     }
@@ -58,6 +60,11 @@ impl Storage {
     pub fn get_cached_bytes(&self) -> u64 {
         self.cache.get_size_bytes() + self.config.key_filter_size_bytes
             - self.key_filter_quota.get_available()
+    }
+
+    /// Returns the node's budget for I/O that no live commit waits for.
+    pub fn get_bulk_budget(&self) -> &Arc<BulkBudget> {
+        &self.bulk_budget
     }
 
     pub fn has_archive(&self) -> bool {
