@@ -9,7 +9,7 @@ use tailfold_protocol::{
     metadata::{Change, MetadataRequest},
     step::Step,
     version::{
-        FormatVersion::{V2, V3, V4},
+        FormatVersion::{V2, V3, V5},
         since_v3,
     },
 };
@@ -84,7 +84,7 @@ fn a_client_directory_states_no_version_that_release_0_2_cannot_read() {
     let get_version = |role| {
         serde_json::to_value(map.clone_for_directory(role)).unwrap()["active_version"].take()
     };
-    assert_eq!([Role::Client, Role::Gateway].map(get_version), [2, 4]);
+    assert_eq!([Role::Client, Role::Gateway].map(get_version), [2, 5]);
 }
 
 #[test]
@@ -99,6 +99,6 @@ fn a_new_request_is_refused_without_being_sent() {
     let (id, mut bytes) = (RequestId(7), Vec::new());
     let result =
         Message::Request { id, group: GroupId::METADATA, request }.encode_for_peer(V2, &mut bytes);
-    let error = V2.require(V4, "a value of format version 3").unwrap_err();
+    let error = V2.require(V5, "a value of format version 3").unwrap_err();
     assert_eq!((result, bytes.len()), (Err(UnsupportedMessage::Request { id, error }), 0));
 }
