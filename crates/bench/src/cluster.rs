@@ -23,7 +23,7 @@ use tempfile::TempDir;
 use tokio::task::block_in_place;
 
 use crate::{
-    faults::proxy::ProxyNetwork, gateway_client::GatewayClient, guests::Guest,
+    cores::CoreList, faults::proxy::ProxyNetwork, gateway_client::GatewayClient, guests::Guest,
     http_connection::HttpConnection, load::options::ClusterOptions,
 };
 
@@ -78,7 +78,7 @@ impl ClusterAccess {
 
 /// Has no effect if the guest is already deployed.
 pub async fn deploy_guest(client: &Client, guest: Guest) -> anyhow::Result<AppId> {
-    deploy_module(client, guest.get_app_name(), guest.get_module(), guest.get_limits()).await
+    deploy_module(client, guest.get_app_name(), &guest.build_module(0, 0), guest.get_limits()).await
 }
 
 /// Has no effect if `source` is the application's latest module. Some loads exceed a limit on
@@ -165,7 +165,17 @@ impl ManagedCluster {
         };
         let is_used = fs::read_dir(&path).is_ok_and(|mut entries| entries.next().is_some());
         ensure!(!is_used, "--data-dir {} is not empty", path.display());
-        let mut local = LocalCluster::open(&path, options.to_local_options(binary))?;
+        let agent_cores = options.agent_cores.as_ref().map_or(&[][..], CoreList::as_slice);
+        ensure!(
+            agent_cores.is_empty() || options.get_agent_count() as usize <= agent_cores.len(),
+            "--agents {} exceeds the {} cores of --agent-cores",
+            options.get_agent_count(),
+            agent_cores.len()
+        );
+        options.agent_cores.iter().try_for_each(CoreList::reserve_cores)?;
+        let local_options =
+            LocalOptions { agent_cores: agent_cores.to_vec(), ..options.to_local_options(binary) };
+        let mut local = LocalCluster::open(&path, local_options)?;
         let mut client_config = local.get_client_config();
         let nodes =
             [Role::Log, Role::Agent, Role::Gateway].map(|role| local.list_nodes(role)).concat();
@@ -374,7 +384,7 @@ impl ClusterOptions {
     fn to_local_options(&self, binary: &Path) -> LocalOptions {
         let mut local = LocalOptions::new(binary);
         (local.log_node_count, local.agent_count, local.gateway_count) =
-            (self.log_nodes, self.agents, self.gateways);
+            (self.log_nodes, self.get_agent_count(), self.gateways);
         let settings = &mut local.settings;
         settings.replica_count = self.replicas.unwrap_or(settings.replica_count);
         settings.shard_count = self.shards.unwrap_or(settings.shard_count);

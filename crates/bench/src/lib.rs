@@ -6,6 +6,7 @@
 
 pub mod clock;
 pub mod cluster;
+pub mod cores;
 pub mod faults;
 pub mod gateway_client;
 pub mod guests;

@@ -18,6 +18,8 @@ pub struct LocalOptions {
     pub log_node_count: u32,
     pub agent_count: u32,
     pub gateway_count: u32,
+    /// Agent N runs only on the core at index N, if there is one.
+    pub agent_cores: Vec<usize>,
     /// The nodes of each role are assigned to this many zones in rotation.
     pub zone_count: u32,
     pub settings: ClusterSettings,
@@ -35,6 +37,7 @@ impl LocalOptions {
             log_node_count: 3,
             agent_count: 3,
             gateway_count: 1,
+            agent_cores: Vec::new(),
             zone_count: 3,
             settings: ClusterSettings::default(),
             base_port: None,

@@ -256,7 +256,9 @@ impl LocalCluster {
             .map(|(name, value)| (OsString::from(name), value.into()));
         let environment = self.options.environment.iter().cloned().chain(added);
         let process = self.nodes.get_mut(&node).ok_or(ClusterError::UnknownNode(node))?;
-        process.start_process(&self.options.binary, environment)
+        let core = self.options.agent_cores.get(node.index as usize);
+        let core = core.copied().filter(|_| node.role == Role::Agent);
+        process.start_process(&self.options.binary, environment, core)
     }
 
     /// Creates a node, registers it in the running cluster and starts it.

@@ -16,6 +16,7 @@ use rustix::{
         Pid, Signal, WaitId, WaitIdOptions, getpid, getppid, kill_process,
         set_parent_process_death_signal, waitid,
     },
+    thread::{CpuSet, sched_setaffinity},
 };
 use tailfold_transport::{NodeConfig, TransportError, files::map_file_error};
 
@@ -76,11 +77,13 @@ impl NodeProcess {
         self.child.as_ref().map(Child::id)
     }
 
-    /// Starts the node in its own process group. The kernel kills it if this process dies.
+    /// Starts the node in its own process group, pinned to `core` if there is one. The kernel kills
+    /// it if this process dies.
     pub(crate) fn start_process(
         &mut self,
         binary: &Path,
         environment: impl Iterator<Item = (OsString, OsString)>,
+        core: Option<usize>,
     ) -> Result<(), ClusterError> {
         self.kill_process();
         let binary = self.binary.as_deref().unwrap_or(binary);
@@ -92,6 +95,11 @@ impl NodeProcess {
         command.stderr(log.map_err(map_file_error("open", &log_path))?);
         let parent = getpid();
         let bind_to_parent = move || {
+            if let Some(core) = core {
+                let mut cores = CpuSet::new();
+                cores.set(core);
+                sched_setaffinity(None, &cores)?;
+            }
             set_parent_process_death_signal(Some(Signal::KILL))?;
             if getppid() == Some(parent) { Ok(()) } else { Err(io::ErrorKind::Interrupted.into()) }
         };

@@ -28,22 +28,22 @@ const MAX_OUTSTANDING_INPUTS: u64 = 4_000_000;
 const MAX_BATCHES_PER_TICK: usize = 4;
 
 enum Arrivals {
-    /// The indexes of the workloads that still need an initial input, which is due at once.
-    Initial(Vec<usize>),
+    /// The indexes of the workloads that still need an untimed input, which is due at once.
+    Untimed(Vec<usize>),
     Scheduled(Schedule),
 }
 
 impl Arrivals {
     fn get_next_time_us(&self) -> Option<u64> {
         match self {
-            Self::Initial(indexes) => indexes.last().map(|_| 0),
+            Self::Untimed(indexes) => indexes.last().map(|_| 0),
             Self::Scheduled(schedule) => schedule.get_next_time_us(),
         }
     }
 
     fn pop_due_input(&mut self, now_us: u64) -> Option<(u64, usize)> {
         match self {
-            Self::Initial(indexes) => Some((now_us, indexes.pop()?)),
+            Self::Untimed(indexes) => Some((now_us, indexes.pop()?)),
             Self::Scheduled(schedule) => schedule.pop_due_input(now_us),
         }
     }
@@ -63,7 +63,7 @@ pub struct Source {
 impl Source {
     pub fn new(ranks: Vec<u32>, appender: Appender) -> Self {
         Self {
-            arrivals: Arrivals::Initial(Vec::new()),
+            arrivals: Arrivals::Untimed(Vec::new()),
             workloads: ranks.into_iter().map(|rank| (rank, 0)).collect(),
             appender,
             record: Vec::new(),
@@ -80,7 +80,17 @@ impl Source {
                 verifier.workloads[*rank as usize].initial_input_count as usize,
             )
         });
-        self.arrivals = Arrivals::Initial(indexes.collect());
+        self.arrivals = Arrivals::Untimed(indexes.collect());
+    }
+
+    /// Makes the last input of each scorer due, which checks its whole state.
+    pub fn start_last_inputs(&mut self, verifier: &Verifier) {
+        let indexes = self.workloads.iter().enumerate().filter_map(|(index, (rank, offset))| {
+            let scorer = verifier.workloads[*rank as usize].traffic.scorer.as_ref()?;
+            scorer.last_offset.set(*offset).expect("a workload has one last input");
+            Some(index)
+        });
+        self.arrivals = Arrivals::Untimed(indexes.collect());
     }
 
     pub fn start_schedule(
@@ -105,7 +115,7 @@ impl Source {
 
     pub fn estimate_unsent_count(&self) -> u64 {
         let remaining_count = match &self.arrivals {
-            Arrivals::Initial(indexes) => indexes.len() as u64,
+            Arrivals::Untimed(indexes) => indexes.len() as u64,
             Arrivals::Scheduled(schedule) => schedule.estimate_remaining_count(),
         };
         remaining_count + self.appender.get_inputs().len() as u64
@@ -134,6 +144,8 @@ impl Source {
             let sent_us = pacing.clock.read_us();
             let status = self.appender.submit_batch(sent_us, |inputs| {
                 verifier.add_outstanding_inputs(inputs.len());
+                let times_us = inputs.iter().map(|input| input.scheduled_us);
+                verifier.totals.lock().statistics.record_scheduled_inputs(times_us);
                 self.sent_count += inputs.len() as u64;
                 for input in
                     inputs.iter().filter(|input| input.scheduled_us >= pacing.measured_from_us)
