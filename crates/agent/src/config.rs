@@ -20,8 +20,8 @@ pub struct AgentConfig {
     pub max_snapshot_interval_inputs: u64,
     /// The gas allowance of an input on the event loop, as estimated time.
     pub heavy_input_us: u64,
-    /// Concurrent short guest jobs; long ones get half as many. With 0, a node uses a quarter of
-    /// its cores, from 2 to 8.
+    /// Concurrent short guest jobs; long ones get half as many. With 0, a node uses all its
+    /// cores, and at least 2.
     pub guest_thread_count: usize,
     #[serde(skip)]
     pub defect_for_tests: Option<SpeculationDefect>,

@@ -123,6 +123,12 @@ impl GuestPool {
             || self.credit_bytes + credit_bytes <= free_bytes
     }
 
+    /// Returns how many threads the admitted jobs can occupy. Restores have few threads of their own.
+    pub fn count_runnable_jobs(&self) -> usize {
+        let [restore_count, short_count, long_count] = self.running_counts;
+        restore_count.min(1) + short_count + long_count
+    }
+
     /// `free_bytes` is the memory that all jobs together may allocate.
     pub fn can_start_job(
         &self,

@@ -37,6 +37,8 @@ pub enum JobResult {
     Returned {
         job_id: u64,
         request: JobRequest,
+        /// Of a job that only folds, if there is a clock.
+        cpu_time: Option<Duration>,
         result: Result<(Box<WorkloadInstance>, FoldCost, Option<InputRun>), RuntimeError>,
     },
     Encoded(EncodedSnapshot),
@@ -56,9 +58,10 @@ pub struct Host {
     pub metrics: Metrics,
     /// Returns the calling thread's CPU time. A simulation has no such clock.
     pub read_cpu_time: Option<fn() -> Duration>,
-    /// The estimated fold time and the input count since the last tick.
-    pub fold_ns: u64,
+    /// Since the start. It replaces the process's CPU time in a simulation.
+    pub estimated_fold_time: Duration,
     pub fold_time_meter: FoldTimeMeter,
+    /// Since the last tick.
     pub input_count: u64,
     pub loop_time: LoopTime,
     pub guest_pool: GuestPool,
@@ -100,7 +103,7 @@ impl Host {
             seed,
             metrics,
             read_cpu_time: None,
-            fold_ns: 0,
+            estimated_fold_time: Duration::ZERO,
             fold_time_meter: FoldTimeMeter::default(),
             input_count: 0,
             loop_time: LoopTime::default(),
@@ -162,7 +165,7 @@ impl Host {
     #[inline]
     pub fn charge_loop_time(&mut self, app: AppId, duration_ns: u64) {
         self.loop_time.charge_time(app, duration_ns);
-        self.fold_ns += duration_ns;
+        self.estimated_fold_time += Duration::from_nanos(duration_ns);
     }
 
     /// Frees large or many memories on another thread, because unmapping them takes milliseconds.

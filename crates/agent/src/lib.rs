@@ -14,6 +14,7 @@ mod instance;
 mod job_queue;
 mod known_leaders;
 mod load;
+mod load_meter;
 mod loop_time;
 mod machine;
 mod memory;
@@ -30,5 +31,6 @@ mod uploader;
 mod utilization;
 
 pub use config::{AgentConfig, SpeculationDefect};
+pub use load_meter::{LoadMeter, LoadSample, is_load_urgent};
 pub use machine::Agent;
 pub use node::{NodeError, run_node};

@@ -4,7 +4,7 @@ use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use tailfold_protocol::{
     AppId, ConnectionId, Digest, GroupId, MonotonicTime, NodeId, Now, Role, Term, WorkloadIndex,
-    agent::{AgentMessage, LEASE_RENEWAL_INTERVAL, Notice, Utilization},
+    agent::{AgentLoad, AgentMessage, LEASE_RENEWAL_INTERVAL, Notice, Utilization},
     machine::{Event, Executor, Network, StateMachine, Target},
     memory::MemoryBudget,
     message::Message,
@@ -17,6 +17,8 @@ use tailfold_runtime::Runtime;
 use crate::{
     AgentConfig,
     host::{Completion, Host, JobResult},
+    load::{WaitingWork, to_saturated_us},
+    load_meter::{LoadMeter, LoadSample},
     loop_time::Phase,
     port::Port,
     shard::{Environment, Shard},
@@ -32,7 +34,7 @@ const QUEUE_BUDGET_DIVISOR: u64 = 2;
 /// An application is saturated after more than one of its workloads has lagged for this long. A
 /// single hot workload therefore never delays the appends of its neighbours.
 const SATURATION_DELAY: Duration = Duration::from_millis(50);
-/// The interval of load reports and of the eviction of programs.
+/// The interval of memory reports and of the eviction of programs.
 const MAINTENANCE_INTERVAL: Duration = Duration::from_secs(2);
 /// Programs of old deployments are forgotten while more than this many are compiled.
 const MAX_CACHED_PROGRAMS: usize = 64;
@@ -49,6 +51,11 @@ pub struct Agent {
     last_maintenance_at: MonotonicTime,
     sweeper: Sweeper,
     iteration_meter: IterationMeter,
+    load_meter: LoadMeter,
+    /// A simulation has no such clock.
+    read_process_cpu_time: Option<fn() -> Duration>,
+    /// Whether inputs waited at the last sample of the load.
+    has_waiting_inputs: bool,
     /// The shard with which the next poll starts.
     first_shard: GroupId,
     /// For each application, the first of the consecutive polls that left several workloads lagging.
@@ -74,6 +81,9 @@ impl Agent {
             last_maintenance_at: MonotonicTime(0),
             sweeper: Sweeper::default(),
             iteration_meter: IterationMeter::default(),
+            load_meter: LoadMeter::new(1),
+            read_process_cpu_time: None,
+            has_waiting_inputs: false,
             first_shard: GroupId(0),
             lagging_since: BTreeMap::new(),
             first_poll_at: None,
@@ -98,6 +108,12 @@ impl Agent {
     pub fn set_cpu_clock(&mut self, read_cpu_time: fn() -> Duration) {
         self.iteration_meter.set_clock(read_cpu_time);
         self.host.read_cpu_time = Some(read_cpu_time);
+    }
+
+    /// Lets the agent measure its busy time and its capacity, which it otherwise estimates from gas.
+    pub fn set_process_clock(&mut self, read_process_cpu_time: fn() -> Duration, core_count: u16) {
+        self.read_process_cpu_time = Some(read_process_cpu_time);
+        self.load_meter = LoadMeter::new(core_count);
     }
 
     /// Returns the resident size, or without a budget the size of the instances and buffers.
@@ -260,16 +276,43 @@ impl Agent {
         let fold_time = self.host.fold_time_meter.take_use(now, throttled_app);
         let utilization = Utilization { fold_time, memory: self.host.memory.get_use() };
         for shard in self.shards.values_mut() {
-            shard.report_utilization(utilization, &busy);
+            shard.report_utilization(network, utilization, &busy);
             shard.handle_tick(&mut Environment { now, host: &mut self.host, network });
         }
     }
 
+    /// Measures the load, and adds it to the next report to each leader.
+    fn sample_load(&mut self, now: MonotonicTime, is_tick: bool) {
+        let mut waiting = WaitingWork::default();
+        let mut shard_count = 0;
+        for shard in self.shards.values_mut().filter(|shard| shard.has_leader) {
+            waiting.merge(shard.measure_waiting_work(now));
+            shard_count += 1;
+        }
+        self.has_waiting_inputs = waiting.workload_count > 0;
+        let sample = LoadSample {
+            process_cpu_time: (self.read_process_cpu_time)
+                .map_or(self.host.estimated_fold_time, |read_cpu_time| read_cpu_time()),
+            loop_cpu_time: self.iteration_meter.get_cpu_time(),
+            waiting_cpu_time: waiting.cpu_time,
+        };
+        let load = AgentLoad {
+            oldest_input_age_us: to_saturated_us(waiting.oldest_input_age),
+            memory_bytes: self.host.memory.get_used_bytes() as u64,
+            memory_budget_bytes: self.host.memory.get_budget_bytes() as u64,
+            shard_count,
+            ..self.load_meter.record_sample(now, sample)
+        };
+        for shard in self.shards.values_mut().filter(|shard| shard.has_leader) {
+            shard.report_load(now, load, is_tick);
+        }
+    }
+
     fn run_maintenance(&mut self, now: MonotonicTime, network: &mut dyn Network) {
-        let period = now.duration_since(std::mem::replace(&mut self.last_maintenance_at, now));
-        let fold_ns = std::mem::take(&mut self.host.fold_ns);
+        self.last_maintenance_at = now;
+        let memory_bytes: Vec<_> = self.host.memory.list_application_bytes().collect();
         for shard in self.shards.values_mut() {
-            shard.report_load(period, fold_ns);
+            shard.port.report.application_memory_bytes = Some(memory_bytes.clone());
             shard.release_resources(network);
         }
         metrics::gauge!("tailfold_agent_instances").set(self.host.memory.count_instances() as f64);
@@ -333,6 +376,9 @@ impl StateMachine for Agent {
         if is_tick {
             self.handle_tick(now, network);
         }
+        if is_tick || self.load_meter.get_next_sample_time() <= now {
+            self.sample_load(now, is_tick);
+        }
         let saturated_apps = self.list_saturated_applications(now);
         let environment = &mut Environment { now, host: &mut self.host, network };
         let mut first_skipped = None;
@@ -355,7 +401,20 @@ impl StateMachine for Agent {
         self.host.free_instances();
         self.record_lagging_applications(now);
         self.host.loop_time.begin_phase(Phase::Arrival);
-        [deadline, sweep_deadline, Some(self.next_tick_at)].into_iter().flatten().min()
+        let job_count = self.host.guest_pool.count_runnable_jobs();
+        let has_queued_work = deadline.is_some_and(|deadline| deadline <= now);
+        // Virtual time passes during jobs that use no CPU time, which says nothing about the capacity.
+        let is_measured = self.read_process_cpu_time.is_some();
+        self.load_meter.record_runnable_threads(match is_measured {
+            true => job_count + usize::from(has_queued_work),
+            false => 0,
+        });
+        let sample_deadline = (self.has_waiting_inputs || job_count > 0)
+            .then(|| self.load_meter.get_next_sample_time());
+        [deadline, sweep_deadline, sample_deadline, Some(self.next_tick_at)]
+            .into_iter()
+            .flatten()
+            .min()
     }
 
     fn begin_shutdown(&mut self, now: Now) {

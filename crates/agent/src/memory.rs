@@ -143,8 +143,19 @@ impl MemoryAccounts {
     }
 
     pub fn get_use(&self) -> ResourceUse {
+        summarize_use(self.list_application_bytes(), self.limit_bytes as u64)
+    }
+
+    /// Lists the accounted size of each application that has one.
+    pub fn list_application_bytes(&self) -> impl Iterator<Item = (AppId, u64)> {
         let get_amount = |app| (app, self.footprints.get(app).get_total_bytes() as u64);
-        summarize_use(self.footprints.list_applications().map(get_amount), self.limit_bytes as u64)
+        self.footprints.list_applications().map(get_amount).filter(|(_, bytes)| *bytes > 0)
+    }
+
+    /// Returns the limit on [`Self::get_used_bytes`].
+    pub fn get_budget_bytes(&self) -> usize {
+        (self.process.as_ref())
+            .map_or(self.max_limit_bytes, |process| process.budget.get_limit_bytes())
     }
 
     pub fn count_instances(&self) -> usize {

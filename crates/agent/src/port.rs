@@ -146,6 +146,7 @@ impl Port {
             report.steps.0.clear();
             report.notices.clear();
             report.lagging_standbys.clear();
+            (report.load, report.usage, report.application_memory_bytes) = (None, None, None);
         }
     }
 }

@@ -11,7 +11,7 @@ use crate::{
     application_table::ApplicationTable,
     fetcher::{Fetcher, Resource},
     host::Host,
-    load::HotWorkloads,
+    load::ShardLoad,
     port::Port,
     uploader::Uploader,
 };
@@ -45,7 +45,7 @@ pub struct Scope<'a> {
     pub fetcher: &'a mut Fetcher,
     pub uploader: &'a mut Uploader,
     pub usage: &'a mut ApplicationTable<Usage>,
-    pub hot_workloads: &'a mut HotWorkloads,
+    pub shard_load: &'a mut ShardLoad,
     pub catalog: &'a mut Catalog,
 }
 

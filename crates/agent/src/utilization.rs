@@ -59,6 +59,11 @@ impl IterationMeter {
         self.maxima[0].max(self.maxima[1])
     }
 
+    /// Returns the event loop's CPU time at the start of the current iteration.
+    pub fn get_cpu_time(&self) -> Duration {
+        self.iteration_start.unwrap_or_default()
+    }
+
     pub fn handle_tick(&mut self) {
         self.maxima = [Duration::ZERO, self.maxima[0]];
     }

@@ -254,6 +254,16 @@ impl Dispatcher {
         link.channel.saturated_apps = report.saturated_apps;
         link.channel.is_starting = report.is_starting;
         link.channel.iteration_cpu_time = Duration::from_micros(report.iteration_cpu_us.into());
+        if let Some(load) = report.load {
+            link.channel.load.total = load.busy_millicores.saturating_mul(1000);
+        }
+        if let Some(usage) = report.usage {
+            let to_load = |cpu_ns: u64| (cpu_ns * 1000 / u64::from(usage.period_us.max(1))) as u32;
+            let loads =
+                usage.workloads.iter().map(|item| (item.workload, to_load(item.usage.cpu_ns)));
+            link.channel.load.hottest = loads.collect();
+            link.channel.load.hottest.sort_unstable_by_key(|(_, load)| std::cmp::Reverse(*load));
+        }
         if is_first || !link.status.is_responsive() {
             self.next_check_at = self.next_check_at.min(now);
         }

@@ -107,6 +107,7 @@ impl Dispatcher {
             agents: agent_table.list_lease_holders(),
             overrides: agent_table.overrides.clone(),
             spreads: agent_table.spreads.clone(),
+            owner_tables: Default::default(),
         };
         if placement != self.proposed_placement {
             self.proposed_placement = placement.clone();

@@ -12,9 +12,15 @@
 //! Assignments are not part of a step's condition, so a lost or stale one affects availability,
 //! never output content.
 
+mod load;
+
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
+pub use self::load::{
+    AgentLoad, FoldUsage, LOAD_SAMPLE_INTERVAL, LOAD_SMOOTHING_TIME, OwnerTable, ShardUsage,
+    URGENT_QUEUE_DELAY_US, WorkloadUsage,
+};
 use crate::{
     AppId, DeploymentId, Error, InputOffset, LaneId, NodeId, Term, Timestamp, WorkloadIndex,
     define_batch,
@@ -185,6 +191,15 @@ pub struct Report {
     /// The most CPU time that one recent iteration of the agent's event loop has used.
     #[serde(default, with = "crate::version::since_v4")]
     pub iteration_cpu_us: u32,
+    /// The latest sample, unless an earlier report had it.
+    #[serde(default, with = "crate::version::since_v5")]
+    pub load: Option<AgentLoad>,
+    /// With each lease renewal after work, and more often under load.
+    #[serde(default, with = "crate::version::since_v5")]
+    pub usage: Option<Box<ShardUsage>>,
+    /// The estimated size of each application's instances and buffers in all shards, every 2 s.
+    #[serde(default, with = "crate::version::since_v5")]
+    pub application_memory_bytes: Option<Vec<(AppId, u64)>>,
 }
 
 /// An event that an agent reports to a leader.
@@ -194,15 +209,13 @@ pub enum Notice {
     Ready(WorkloadIndex),
     /// A restore and replay of the workload would take too long for a takeover.
     StandbyNeeded(WorkloadIndex),
+    /// For leaders of release 0.4 only.
     Load(Load),
     /// The agent stops when the leader closes the connection.
     Stopping,
     /// Inputs of `app` are late because they are expensive or exceed its share of the resource
     /// `throttled`, so a second owner would not help. Repeated with each lease renewal.
-    Busy {
-        app: AppId,
-        throttled: Option<crate::throttle::ThrottledResource>,
-    },
+    Busy { app: AppId, throttled: Option<crate::throttle::ThrottledResource> },
     /// The agent has evicted the assignment, and has discarded an item of the workload.
     AssignmentNeeded(WorkloadIndex),
     /// The workload needs the module of `deployment`, which no node can load.
@@ -275,9 +288,12 @@ pub struct Load {
 pub struct Placement {
     /// The agents that hold a lease, in ascending order.
     pub agents: Vec<NodeId>,
-    /// Workloads that were moved away from their rendezvous owner because of load.
+    /// The single workloads that a leader of release 0.4 has moved.
     pub overrides: std::collections::BTreeMap<WorkloadIndex, NodeId>,
-    /// The applications whose spread is not the default.
+    /// The applications for which a leader of release 0.4 has set a spread.
     #[serde(default, with = "crate::version::since_v2")]
     pub spreads: std::collections::BTreeMap<AppId, Spread>,
+    /// The applications that use other agents than the shard's default one.
+    #[serde(default, with = "crate::version::since_v5")]
+    pub owner_tables: std::collections::BTreeMap<AppId, OwnerTable>,
 }

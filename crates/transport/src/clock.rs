@@ -50,3 +50,9 @@ pub fn read_thread_cpu_time() -> Duration {
     let time = clock_gettime(ClockId::ThreadCPUTime);
     time.try_into().expect("CPU time is not negative")
 }
+
+/// Returns the CPU time that all threads of this process have used.
+pub fn read_process_cpu_time() -> Duration {
+    let time = clock_gettime(ClockId::ProcessCPUTime);
+    time.try_into().expect("CPU time is not negative")
+}

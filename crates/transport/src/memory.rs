@@ -1,5 +1,7 @@
 //! Derives a node's memory budget from its configuration, its machine and its cgroup.
 
+use std::path::Path;
+
 use serde::Deserialize;
 use sysinfo::{MemoryRefreshKind, Pid, ProcessRefreshKind, ProcessesToUpdate, RefreshKind, System};
 use tailfold_protocol::memory::MemoryBudget;
@@ -60,7 +62,29 @@ fn read_memory_limit_bytes() -> Result<u64, TransportError> {
     let processes = ProcessesToUpdate::Some(&[pid]);
     system.refresh_processes_specifics(processes, false, ProcessRefreshKind::nothing());
     let limits = system.process(pid).and_then(|process| process.cgroup_limits());
-    Ok(limits.map_or(system.total_memory(), |limits| limits.total_memory))
+    let max_bytes = limits.map_or(system.total_memory(), |limits| limits.total_memory);
+    let read_own_file = |name| std::fs::read_to_string(format!("/proc/self/{name}"));
+    let [cgroups, mounts] =
+        ["cgroup", "mountinfo"].map(|name| read_own_file(name).unwrap_or_default());
+    Ok(read_memory_high_bytes(&cgroups, &mounts).map_or(max_bytes, |bytes| bytes.min(max_bytes)))
+}
+
+/// Returns the lowest `memory.high` of a process's cgroup and its ancestors, above which the kernel
+/// throttles it. `cgroups` and `mounts` are its files `cgroup` and `mountinfo`. `sysinfo` reads
+/// `memory.max` only.
+fn read_memory_high_bytes(cgroups: &str, mounts: &str) -> Option<u64> {
+    let cgroup = Path::new(cgroups.lines().find_map(|line| line.strip_prefix("0::"))?);
+    let mut hierarchies = mounts.lines().filter(|line| line.contains(" - cgroup2 "));
+    let (mount_point, relative_path) = hierarchies.find_map(|line| {
+        let mut fields = line.split(' ').skip(3);
+        let (root, mount_point) = (fields.next()?, fields.next()?);
+        Some((Path::new(mount_point), cgroup.strip_prefix(root).ok()?))
+    })?;
+    let read_limit = |ancestor: &Path| {
+        let path = mount_point.join(ancestor).join("memory.high");
+        std::fs::read_to_string(path).ok()?.trim().parse().ok()
+    };
+    relative_path.ancestors().filter_map(read_limit).min()
 }
 
 /// Returns the resident memory of process `pid` that no file backs, or `None` if it has exited.
@@ -69,4 +93,26 @@ pub fn read_private_memory_bytes(pid: u32) -> Option<u64> {
     let mut page_counts = statm.split(' ').skip(1).map_while(|field| field.parse::<u64>().ok());
     let private_page_count = page_counts.next()?.saturating_sub(page_counts.next()?);
     Some(private_page_count * rustix::param::page_size() as u64)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn finds_the_lowest_memory_high_of_a_cgroup_and_its_ancestors() {
+        let root = tempfile::tempdir().unwrap();
+        let directory = root.path().join("agents.slice/agent.service");
+        std::fs::create_dir_all(&directory).unwrap();
+        let mounts = format!("30 1 0:26 /pod {} rw - cgroup2 cgroup2 rw\n", root.path().display());
+        for (limits, expected_bytes) in
+            [(["max", "max"], None), (["2048", "max"], Some(2048)), (["2048", "1024"], Some(1024))]
+        {
+            for (ancestor, limit) in directory.ancestors().zip(limits) {
+                std::fs::write(ancestor.join("memory.high"), format!("{limit}\n")).unwrap();
+            }
+            let cgroups = "0::/pod/agents.slice/agent.service\n";
+            assert_eq!(read_memory_high_bytes(cgroups, &mounts), expected_bytes);
+        }
+    }
 }

@@ -2,18 +2,14 @@
 
 mod feed;
 mod queues;
+mod reports;
 mod table;
 
-use std::{collections::BTreeMap, time::Duration};
+use std::collections::BTreeMap;
 
 use tailfold_protocol::{
     AppId, ConnectionId, Digest, Error, MonotonicTime, RequestId, Term, WorkloadIndex,
-    agent::{AgentMessage, Load, Notice, Utilization},
-    machine::Network,
-    message::Response,
-    shard::ShardResponse,
-    step::Position,
-    throttle::ThrottledResource,
+    agent::AgentMessage, machine::Network, message::Response, shard::ShardResponse, step::Position,
     time::select_earliest,
 };
 
@@ -23,14 +19,12 @@ use crate::{
     fetcher::{Fetcher, Resource},
     guest_pool::FlowKey,
     host::{Host, JobResult},
-    load::HotWorkloads,
+    load::ShardLoad,
     port::Port,
     scope::{Catalog, Scope, Usage},
     slot::Queue,
     uploader::Uploader,
 };
-
-const MAX_REPORTED_WORKLOADS: usize = 4;
 
 /// The parameters that every handler needs.
 pub struct Environment<'a> {
@@ -50,7 +44,7 @@ pub struct Shard {
     fetcher: Fetcher,
     uploader: Uploader,
     usage: ApplicationTable<Usage>,
-    hot_workloads: HotWorkloads,
+    shard_load: ShardLoad,
     catalog: Catalog,
 }
 
@@ -67,7 +61,7 @@ impl Shard {
             fetcher,
             uploader,
             usage,
-            hot_workloads: HotWorkloads::default(),
+            shard_load: ShardLoad::default(),
             catalog,
         }
     }
@@ -76,12 +70,11 @@ impl Shard {
         &'a mut self,
         environment: &'a mut Environment<'_>,
     ) -> (Scope<'a>, &'a mut Slots, &'a mut Queues) {
-        let Self { port, slots, queues, fetcher, uploader, usage, hot_workloads, catalog, .. } =
-            self;
+        let Self { port, slots, queues, fetcher, uploader, usage, shard_load, catalog, .. } = self;
         let (now, host, network) =
             (environment.now, &mut *environment.host, &mut *environment.network);
         (
-            Scope { now, host, network, port, fetcher, uploader, usage, hot_workloads, catalog },
+            Scope { now, host, network, port, fetcher, uploader, usage, shard_load, catalog },
             slots,
             queues,
         )
@@ -255,22 +248,6 @@ impl Shard {
         }
     }
 
-    /// Reports `utilization`, the applications in `busy`, and those that this shard throttles.
-    pub fn report_utilization(
-        &mut self,
-        utilization: Utilization,
-        busy: &[(AppId, Option<ThrottledResource>)],
-    ) {
-        if self.has_leader {
-            self.port.push_notice(Notice::Utilization(utilization));
-            let throttles =
-                self.queues.list_throttles().map(|(app, resource)| (app, Some(resource)));
-            for (app, throttled) in busy.iter().copied().chain(throttles) {
-                self.port.push_notice(Notice::Busy { app, throttled });
-            }
-        }
-    }
-
     /// Renews the lease, and resets transfers that have stopped.
     pub fn handle_tick(&mut self, environment: &mut Environment<'_>) {
         let now = environment.now;
@@ -279,25 +256,6 @@ impl Shard {
             || self.port.bulk.is_some_and(|bulk| self.fetcher.has_timed_out(now, bulk))
         {
             self.reset_bulk(environment);
-        }
-    }
-
-    /// Reports the load during the last `period`, in which all shards folded for `total_ns`.
-    pub fn report_load(&mut self, period: Duration, total_ns: u64) {
-        let period_us = period.as_micros().max(1) as u64;
-        let to_load = |fold_ns: u64| {
-            u32::try_from(fold_ns.saturating_mul(1000) / period_us).unwrap_or(u32::MAX)
-        };
-        let mut hottest: Vec<_> = (self.hot_workloads.end_period())
-            .filter_map(|index| {
-                let slot = self.slots.find_slot(index).filter(|slot| slot.is_owner())?;
-                Some((index, to_load(slot.load.get_fold_ns())))
-            })
-            .collect();
-        hottest.sort_unstable_by_key(|(index, load)| (std::cmp::Reverse(*load), *index));
-        hottest.truncate(MAX_REPORTED_WORKLOADS);
-        if self.has_leader {
-            self.port.push_notice(Notice::Load(Load { total: to_load(total_ns), hottest }));
         }
     }
 

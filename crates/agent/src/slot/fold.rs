@@ -6,9 +6,11 @@
 //!
 //! Inputs that the event loop had no time for on arrival also run in a job, if a thread is free.
 
-use std::{collections::VecDeque, time::Duration};
+use std::{collections::VecDeque, ops::Range, time::Duration};
 
-use tailfold_protocol::{InputOffset, MonotonicTime, records::InputRecord, step::Position};
+use tailfold_protocol::{
+    InputOffset, MonotonicTime, agent::FoldUsage, records::InputRecord, step::Position,
+};
 use tailfold_runtime::RuntimeError;
 
 use super::{InstanceState, Slot, WakeCondition};
@@ -69,6 +71,7 @@ impl Slot {
                 break;
             }
         }
+        scope.shard_load.watch_workload(self.index, &mut self.load);
         let limit_bytes = scope.host.config.max_buffered_input_bytes;
         let memory = &scope.host.memory;
         if scope.usage.get(self.app).input_bytes < limit_bytes
@@ -170,6 +173,7 @@ impl Slot {
         if let InstanceState::Present(mut instance) =
             std::mem::replace(&mut self.instance, InstanceState::Absent)
         {
+            self.load.is_job_measured = task.migrations.is_empty();
             self.spawn_job(scope, request, task.run.get_end(), move || {
                 instance.advance_capture_in_job();
                 let cost = instance.run_task(&mut task)?;
@@ -207,14 +211,16 @@ impl Slot {
                 scope.host.loop_time.charge_waste(scope.now, self.app, cost.wasted_ns);
             }
         }
-        self.record_fold(scope, result);
+        self.record_fold(scope, result, None);
     }
 
+    /// `cpu_time` is that of a job that did nothing but fold.
     #[inline]
     pub(super) fn record_fold(
         &mut self,
         scope: &mut Scope<'_>,
         result: Result<FoldCost, RuntimeError>,
+        cpu_time: Option<Duration>,
     ) {
         match result {
             Ok(cost) => {
@@ -223,12 +229,7 @@ impl Slot {
                     self.snapshot.record_input_time(cost.total_ns / cost.transaction_count.max(1));
                 }
                 self.is_worth_job = cost.max_input_ns >= JOB_OVERHEAD_NS;
-                self.record_utilization(scope, &cost);
-                // An input that takes long has a thread of its own, so a move would gain nothing.
-                if cost.max_input_ns <= JOB_QUANTUM_NS {
-                    scope.hot_workloads.record_fold(self.index, &mut self.load, cost.total_ns);
-                    scope.host.fold_ns += cost.total_ns;
-                }
+                self.record_usage(scope, &cost, cpu_time);
                 if cost.wasted_ns > 0 {
                     (self.has_cheap_inputs, self.heavy_until) = (false, MonotonicTime(u64::MAX));
                 } else if cost.max_input_ns / 1000 >= scope.host.config.heavy_input_us {
@@ -244,14 +245,32 @@ impl Slot {
         self.account_bytes(scope);
     }
 
-    /// Omits replay, which a move causes and which would then cause the next move, and the input that
-    /// initializes a guest.
+    /// Omits replay, which a move causes and which would then cause the next move, migrations, and the
+    /// input that initializes a guest.
     #[inline]
-    fn record_utilization(&self, scope: &mut Scope<'_>, cost: &FoldCost) {
+    fn record_usage(&mut self, scope: &mut Scope<'_>, cost: &FoldCost, cpu_time: Option<Duration>) {
+        let cpu_ns = match (cpu_time, cost.transaction_count) {
+            (Some(cpu_time), _) => cpu_time.as_nanos() as u64,
+            (None, 0) => cost.total_ns,
+            (None, count) => cost.total_ns.min(cost.max_input_ns * count),
+        };
+        scope.host.estimated_fold_time += Duration::from_nanos(cost.total_ns);
         if let InstanceState::Present(instance) = &self.instance
             && instance.get_offset() >= self.committed.offset.max(InputOffset(1)) + cost.input_count
         {
-            scope.host.fold_time_meter.record_time(self.app, cost.total_ns);
+            scope.host.fold_time_meter.record_time(self.app, cpu_ns);
+            let usage = FoldUsage { input_count: cost.input_count as u32, cpu_ns };
+            scope.shard_load.record_usage(self.app, self.index, &mut self.load, usage);
         }
+    }
+
+    /// Returns the offsets of the live inputs for which this owner has sent no step.
+    pub fn get_waiting_offsets(&self) -> Range<InputOffset> {
+        let start = self.sent.max(self.committed).offset;
+        start..if self.get_priority() == Priority::Live { self.input_tail } else { start }
+    }
+
+    pub fn get_instance_bytes(&self) -> usize {
+        self.footprint.instance_bytes
     }
 }
