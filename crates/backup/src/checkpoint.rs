@@ -260,6 +260,19 @@ pub(crate) fn sum_inherited_bytes(objects: &[FileObject]) -> u64 {
     objects.iter().filter(|object| object.is_inherited).map(|object| object.size_bytes).sum()
 }
 
+/// Returns the size that a leader reports until a checkpoint in its own backup shows what is copied.
+/// It is positive in a restored cluster, because 0 permits the deletion of the source.
+pub(crate) fn bound_inherited_bytes(checkpoint: &DurableCheckpoint) -> u64 {
+    let segments = checkpoint.list_segment_objects();
+    let segments = segments.filter(|segment| segment.is_archived && segment.is_inherited);
+    let segment_bytes = segments.map(|segment| segment.size_bytes).sum();
+    if checkpoint.get_storage().get_sources().is_none() {
+        return segment_bytes;
+    }
+    let file_bytes: u64 = checkpoint.list_files().map(|file| file.size_bytes).sum();
+    (segment_bytes + file_bytes).max(1)
+}
+
 pub(crate) fn list_names(objects: &[FileObject]) -> BTreeSet<&str> {
     objects.iter().map(|object| object.name.as_str()).collect()
 }

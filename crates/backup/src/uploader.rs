@@ -21,6 +21,7 @@ use xxhash_rust::xxh3::xxh3_64;
 use crate::{
     batch::{BatchHeader, StampedEntry, encode_batch},
     catalog::Registration,
+    checkpoint::bound_inherited_bytes,
     chain::{ChainEnd, HistoryStart},
     entry_buffer::EntryBuffer,
     maintainer::{JobContext, Maintenance},
@@ -128,7 +129,7 @@ struct Uploader {
     end: Option<ChainEnd>,
     /// The latest batch that this leader has read or written.
     last_batch: Option<BatchHeader>,
-    /// Of the latest checkpoint when the chain's end was read.
+    /// Of the latest checkpoint when the chain's end was read, and an upper bound without one.
     inherited_bytes: u64,
     /// Whether the run of `last_batch` has lost objects, so that the next batch starts another.
     is_run_broken: bool,
@@ -158,7 +159,7 @@ impl GroupBackup {
             Some(store.get_group()).filter(|group| is_unrestored && *group != GroupId::METADATA);
         let term = tick.leading_term.filter(|_| self.buffer.get_last_entry().is_some());
         if self.uploader.as_ref().map(|uploader| uploader.term) != term {
-            self.uploader = term.map(|term| Uploader::new(term, tick.now.monotonic));
+            self.uploader = term.map(|term| Uploader::new(term, tick.now.monotonic, store));
         }
         let config = store.get_storage().get_config();
         let charge = self.buffer_charge.get_or_insert_with(|| tick.node.memory.charge(0));
@@ -278,13 +279,13 @@ impl GroupBackup {
 }
 
 impl Uploader {
-    fn new(term: Term, now: MonotonicTime) -> Self {
+    fn new(term: Term, now: MonotonicTime, store: &GroupStore) -> Self {
         Self {
             term,
             reached_at: now,
             end: None,
             last_batch: None,
-            inherited_bytes: 0,
+            inherited_bytes: bound_inherited_bytes(&store.get_durable_checkpoint()),
             is_run_broken: false,
             job: None,
             error: None,

@@ -1,6 +1,6 @@
 //! The age and the problems of the cluster's backup.
 
-use std::{collections::BTreeMap, time::Duration};
+use std::{collections::{BTreeMap, BTreeSet}, time::Duration};
 
 use serde::Serialize;
 use tailfold_client::{ClusterBackup, ClusterStatus};
@@ -34,7 +34,8 @@ pub struct BackupReport {
     pub error: Option<String>,
     /// The log nodes that cannot use the archive. They lead only groups that no other node can back up.
     pub failing_nodes: Vec<String>,
-    /// After a restore, the size of the objects that only the source's archive holds.
+    /// After a restore, the size of the objects that only the source's archive holds. It is an upper
+    /// bound until each group's leader has read or written a checkpoint of this backup.
     pub inherited_bytes: u64,
     pub damaged_objects: Vec<DamagedObjectReport>,
 }
@@ -147,9 +148,29 @@ pub(super) fn diagnose_unknown_age(error: &Error) -> Problem {
     )
 }
 
-/// Returns the number of files that replicas still read from the source of a restore.
-pub(super) fn count_remote_files(status: &ClusterStatus) -> u64 {
-    list_replicas(status).map(|(_, replica)| replica.remote_file_count).sum()
+/// Returns the number of files that replicas still read from the source of a restore. Returns `None`
+/// instead of 0 if a group of a restored cluster has no leader among the replicas that answered.
+pub(super) fn count_remote_files(status: &ClusterStatus) -> Option<u64> {
+    let file_count = list_replicas(status).map(|(_, replica)| replica.remote_file_count).sum();
+    let led_groups = BTreeSet::from_iter(status.list_leaders().map(|(_, replica)| replica.group));
+    let is_complete = led_groups.len() > status.cluster_map.shards.len();
+    (file_count > 0 || is_complete || !is_restored(status)).then_some(file_count)
+}
+
+/// Returns false only if every group has confirmed that it needs nothing from the source of a restore.
+pub(super) fn needs_restore_source(
+    status: &ClusterStatus,
+    backup: &Result<Option<ClusterBackup>, Error>,
+) -> bool {
+    let is_backup_independent = backup.as_ref().is_ok_and(|backup| {
+        let mut groups = backup.iter().flat_map(|backup| backup.groups.values());
+        groups.all(|group| group.inherited_bytes == 0)
+    });
+    is_restored(status) && !(is_backup_independent && count_remote_files(status) == Some(0))
+}
+
+fn is_restored(status: &ClusterStatus) -> bool {
+    status.cluster_map.origin_cluster_id.is_some()
 }
 
 /// Reports the log nodes that cannot copy those files.

@@ -50,8 +50,12 @@ pub struct ClusterReport {
     pub backup: Option<BackupReport>,
     /// Whether the cluster was restored, and `tailfold resume --all` has not ended its pause.
     pub has_restore_pause: bool,
-    /// After a restore, the files that replicas have not yet copied to their disks.
-    pub remote_file_count: u64,
+    /// Whether the cluster was restored, and some group has not confirmed that its replicas and its
+    /// backup hold everything from the source.
+    pub needs_restore_source: bool,
+    /// After a restore, the files that replicas have not yet copied to their disks. Null if that is
+    /// unknown, because a group has no leader.
+    pub remote_file_count: Option<u64>,
     /// Sums over the shards that answered.
     pub totals: Counts,
     pub applications: Vec<ApplicationReport>,
@@ -203,6 +207,7 @@ impl ClusterReport {
         if status.shards.iter().all(Result::is_ok) {
             problems.extend(backup.as_ref().err().map(diagnose_unknown_age));
         }
+        let needs_restore_source = crate::backup::needs_restore_source(&status, &backup);
         let backup = backup.ok().flatten().map(BackupReport::from);
         problems.extend(backup.iter().flat_map(BackupReport::diagnose_problems));
         problems.extend(applications.iter().flat_map(diagnose_application));
@@ -219,6 +224,7 @@ impl ClusterReport {
             format_version,
             backup,
             has_restore_pause,
+            needs_restore_source,
             remote_file_count: count_remote_files(&status),
             throttles: describe_throttles(
                 map,

@@ -50,6 +50,9 @@ pub(super) struct Maintenance {
     is_checkpoint_requested: bool,
     /// A checkpoint that no batch names yet.
     unpublished_checkpoint: Option<CheckpointRef>,
+    /// That of `report`, except that it becomes 0 only once a batch names a checkpoint without
+    /// inherited objects.
+    published_inherited_bytes: Option<u64>,
     /// The size of the entries that this leader has uploaded since the last mark.
     entry_bytes: u64,
     /// The earliest time that was requested and is not indexed. The callers repeat their requests.
@@ -84,6 +87,7 @@ impl Maintenance {
             mark: None,
             is_checkpoint_requested: true,
             unpublished_checkpoint: None,
+            published_inherited_bytes: None,
             entry_bytes: 0,
             index_time: None,
             verification_time: None,
@@ -131,8 +135,7 @@ impl Maintenance {
     }
 
     pub fn complete_status(&self, status: &mut BackupStatus) {
-        let Report { index, periods, inherited_bytes, damaged_objects, verification, .. } =
-            &self.report;
+        let Report { index, periods, damaged_objects, verification, .. } = &self.report;
         if let Some((period, index)) = status.restorable_period.as_mut().zip(*index) {
             period.start = period.start.max(index.get_start_time());
             let earlier_periods = periods.iter().filter_map(|earlier| index.clip_period(*earlier));
@@ -141,7 +144,7 @@ impl Maintenance {
         }
         let find_error = || self.tasks.iter().find_map(|task| task.error.clone());
         status.error = status.error.take().or_else(find_error);
-        status.inherited_bytes = inherited_bytes.unwrap_or(status.inherited_bytes);
+        status.inherited_bytes = self.published_inherited_bytes.unwrap_or(status.inherited_bytes);
         status.damaged_objects = damaged_objects.values().cloned().collect();
         status.verification.clone_from(verification);
     }
@@ -162,6 +165,11 @@ impl Maintenance {
         }
         let published_number = batch.checkpoint.map(|checkpoint| checkpoint.number);
         self.unpublished_checkpoint.take_if(|uploaded| Some(uploaded.number) <= published_number);
+        let is_published = !self.is_checkpoint_requested
+            && self.mark.is_none()
+            && self.unpublished_checkpoint.is_none();
+        let inherited_bytes = self.report.inherited_bytes.filter(|size| *size > 0 || is_published);
+        self.published_inherited_bytes = inherited_bytes.or(self.published_inherited_bytes);
         let interval = MAX_CHECKPOINT_INTERVAL
             .min(restore_window / CHECKPOINTS_PER_WINDOW)
             .max(config.backup_interval);

@@ -1,6 +1,7 @@
 //! `tailfold status`: reports the health of the cluster, of an application or of one workload.
 
 use anyhow::ensure;
+use indicatif::HumanBytes;
 use tailfold_gateway::status::{
     AgentReport, ClusterReport, GatewayReport, NodeState, Problem, VersionReport, WorkloadReport,
     fetch_cluster_report, fetch_workload_report, format_list, list_workload_reports,
@@ -136,12 +137,16 @@ fn format_backup(report: &ClusterReport) -> String {
         None if report.are_nodes_healthy => "none; see docs/backup.md".into(),
         None => "none, or unknown".into(),
     };
-    match report.remote_file_count {
-        0 => summary,
-        file_count => format!(
-            "{summary}; {file_count} files remain to be copied from the source of the restore"
-        ),
+    if !report.needs_restore_source {
+        return summary;
     }
+    let inherited_bytes = report.backup.as_ref().map_or(0, |backup| backup.inherited_bytes);
+    let remainder = match (report.remote_file_count, inherited_bytes) {
+        (None | Some(0), 0) => "not every group has confirmed its copy".into(),
+        (Some(file_count), 0) => format!("{file_count} files remain to be copied"),
+        (_, size_bytes) => format!("up to {} remain to be copied", HumanBytes(size_bytes)),
+    };
+    format!("{summary}; keep the source of the restore: {remainder}")
 }
 
 fn format_version(report: &VersionReport) -> String {

@@ -63,7 +63,9 @@ async fn wait_until_independent(fixture: &Fixture) {
     wait_for_backup(fixture).await;
     let is_independent = async || {
         let status = fixture.run_command("status --json", "").await.parse_json();
-        status["remote_file_count"] == 0 && status["backup"]["inherited_bytes"] == 0
+        let is_copied = status["remote_file_count"] == 0 && status["backup"]["inherited_bytes"] == 0;
+        assert_eq!(status["needs_restore_source"], !is_copied, "{status}");
+        is_copied
     };
     wait_until("everything is copied from the source", is_independent).await.unwrap();
 }
@@ -557,6 +559,38 @@ async fn an_added_log_node_gets_the_archive_with_which_the_cluster_runs() {
     fixture.run_command("node add log 127.0.0.1:1", "").await.get_text();
     let added = fixture.cluster.get_directory().load_node(NodeId::new(Role::Log, 3)).unwrap();
     assert_eq!(added.archive, expected);
+}
+
+#[tokio::test]
+async fn status_asks_for_the_source_until_the_first_checkpoint_has_counted_its_objects() {
+    let [source, parent] = [(); 2].map(|()| tempdir().unwrap());
+    let config = ArchiveConfig { after_seconds: Some(1), ..create_directory_archive(source.path()) };
+    let mut fixture = Fixture::start_with(|options| options.settings.archive = Some(config)).await;
+    append_keyed(&fixture, "a").await;
+    wait_until_archived(&fixture).await;
+    wait_for_backup(&fixture).await;
+    let destination = parent.path().join("unavailable");
+    fs::write(&destination, "a file, in which no checkpoint can be written").unwrap();
+    fixture.restore_paused_cluster(None, Some(create_directory_archive(&destination)));
+    let mut status = Value::Null;
+    let has_local_files = async || {
+        status = fixture.run_command("status --json", "").await.parse_json();
+        status["remote_file_count"] == 0 && status["backup"].is_object()
+    };
+    wait_until("the replicas have copied their files", has_local_files).await.unwrap();
+    assert!(status["backup"]["inherited_bytes"].as_u64().unwrap() > 0, "{status}");
+    assert_eq!(status["needs_restore_source"], true);
+    let reply = fixture.run_command("status", "").await;
+    assert!(reply.get_text().contains("keep the source of the restore: "), "{reply:?}");
+
+    fs::remove_file(&destination).unwrap();
+    fs::create_dir(&destination).unwrap();
+    wait_until_independent(&fixture).await;
+    for index in [0, 1] {
+        fixture.cluster.kill_node(NodeId::new(Role::Log, index)).unwrap();
+    }
+    let status = fixture.run_command("status --json --timeout 2s", "").await.parse_json();
+    assert_eq!(status["needs_restore_source"], true, "{status}");
 }
 
 #[tokio::test]
