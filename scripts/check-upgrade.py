@@ -127,12 +127,22 @@ class Cluster:
     def run_command(self, binary: Path, command: str, stdin: str = "") -> list[Any]:
         """Returns the JSON values that the command prints."""
         arguments = [str(binary), *command.split(), "--json"]
-        result = subprocess.run(
-            arguments, cwd=self.directory, input=stdin, text=True, capture_output=True, check=False
-        )
+        # `subscribe --cursor-file` refuses a pipe.
+        with tempfile.TemporaryFile("w+") as stdout:
+            result = subprocess.run(
+                arguments,
+                cwd=self.directory,
+                input=stdin,
+                text=True,
+                stdout=stdout,
+                stderr=subprocess.PIPE,
+                check=False,
+            )
+            stdout.seek(0)
+            text = stdout.read()
         if result.returncode != 0:
-            sys.exit(f"{binary} {command} failed: {result.stdout[-1000:]}{result.stderr}")
-        values, text = [], result.stdout
+            sys.exit(f"{binary} {command} failed: {text[-1000:]}{result.stderr}")
+        values = []
         while text := text.lstrip():
             value, end = json.JSONDecoder().raw_decode(text)
             values.append(value)

@@ -21,8 +21,8 @@ use xxhash_rust::xxh3::xxh3_64;
 use crate::{
     batch::{BatchHeader, StampedEntry, encode_batch},
     catalog::Registration,
-    checkpoint::bound_inherited_bytes,
     chain::{ChainEnd, HistoryStart},
+    checkpoint::bound_inherited_bytes,
     entry_buffer::EntryBuffer,
     maintainer::{JobContext, Maintenance},
     node::NodeBackup,

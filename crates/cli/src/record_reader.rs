@@ -5,11 +5,11 @@
 //! (CR line endings, UTF-16, binary or compressed data, indented JSON or wrapped base64) is refused.
 
 mod repeatable_file;
-mod wrapped_base64;
 
 use std::{
     fs::File,
     io::{self, BufRead, BufReader, Read, Seek},
+    ops::RangeInclusive,
     os::fd::AsFd,
     path::Path,
 };
@@ -19,20 +19,21 @@ use base64::prelude::*;
 use serde::de::IgnoredAny;
 use tailfold_protocol::{limits::MAX_RECORD_BYTES, text::strip_byte_order_mark};
 
-use self::{
-    repeatable_file::RepeatableFile,
-    wrapped_base64::{WrapDetector, can_be_wrapped},
-};
+use self::repeatable_file::RepeatableFile;
 
 /// Leaves room for a record of the maximum size in base64 or as an escaped JSON string.
 const MAX_LINE_BYTES: usize = 8 * MAX_RECORD_BYTES;
+/// The widths at which encoders wrap base64, such as 60 in Ruby, 64 in OpenSSL and 76 in coreutils.
+const WRAP_WIDTHS: RangeInclusive<usize> = 60..=80;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, clap::ValueEnum)]
 pub enum RecordFormat {
     /// One record per line
     Lines,
-    /// One base64-encoded record per line
+    /// One base64-encoded record per line; refuses a line that can be part of a wrapped value
     Base64,
+    /// Like base64, and declares that no value is wrapped
+    Base64Lines,
     /// The whole input is one record
     Raw,
 }
@@ -56,9 +57,7 @@ pub struct RecordReader {
     name: String,
     format: RecordFormat,
     line: Vec<u8>,
-    has_line_ending: bool,
     decoded: Vec<u8>,
-    wrap_detector: WrapDetector,
     line_number: u64,
     position_bytes: u64,
 }
@@ -102,18 +101,8 @@ impl RecordReader {
 
     fn new(source: Source, name: String, format: RecordFormat) -> Self {
         let source = BufReader::with_capacity(1 << 20, source);
-        let (line, decoded, wrap_detector) = Default::default();
-        Self {
-            source,
-            name,
-            format,
-            line,
-            has_line_ending: false,
-            decoded,
-            wrap_detector,
-            line_number: 0,
-            position_bytes: 0,
-        }
+        let (line, decoded) = Default::default();
+        Self { source, name, format, line, decoded, line_number: 0, position_bytes: 0 }
     }
 
     /// Returns the next record and its line number, or `None` at the end. Errors name the file and
@@ -121,18 +110,20 @@ impl RecordReader {
     pub fn read_record(&mut self) -> anyhow::Result<Option<(&[u8], u64)>> {
         let has_record = match self.format {
             RecordFormat::Raw => self.read_whole_input(),
-            RecordFormat::Lines | RecordFormat::Base64 => self.read_nonblank_line(),
+            _ => self.read_nonblank_line(),
         };
         if !has_record.with_context(|| self.format_location())? {
             return Ok(None);
         }
-        if self.format != RecordFormat::Base64 {
+        if matches!(self.format, RecordFormat::Lines | RecordFormat::Raw) {
             return Ok(Some((&self.line, self.line_number)));
         }
-        self.check_wrapping().with_context(|| self.format_location())?;
         self.decoded.clear();
         let result = BASE64_STANDARD.decode_vec(self.line.trim_ascii(), &mut self.decoded);
         result.with_context(|| format!("{}: invalid base64", self.format_location()))?;
+        if self.format == RecordFormat::Base64 {
+            self.check_wrapping().with_context(|| self.format_location())?;
+        }
         Ok(Some((&self.decoded, self.line_number)))
     }
 
@@ -165,20 +156,20 @@ impl RecordReader {
         !self.source.buffer().trim_ascii_start().contains(&b'\n')
     }
 
-    /// At the first line it also scans the buffer, so that a short pipe leaves no fragment saved.
+    /// Fails if the next line can continue the value of the current one. For a pipe, this waits for
+    /// that line, so that no fragment is ever returned.
     fn check_wrapping(&mut self) -> anyhow::Result<()> {
-        let is_first_line = matches!(self.wrap_detector, WrapDetector::Start);
-        // A live pipe's record must not wait for the next one.
-        let may_block = self.get_size_bytes().is_none() && self.has_line_ending;
-        let is_last_line = || !may_block && self.source.fill_buf().is_ok_and(<[u8]>::is_empty);
-        let is_wrapped = self.wrap_detector.add_line(&self.line, is_last_line)
-            || (is_first_line
-                && (self.wrap_detector.scan_buffer(self.source.buffer())
-                    || can_be_wrapped(&self.line, self.source.buffer())));
+        let text = self.line.trim_ascii();
+        if !WRAP_WIDTHS.contains(&text.len()) || text.ends_with(b"=") {
+            return Ok(());
+        }
+        let (width, line_number) = (text.len(), self.line_number);
+        let has_next_line = self.read_nonblank_line()?;
+        self.line_number = line_number;
         ensure!(
-            !is_wrapped,
-            "the input is base64 that is wrapped at 76 or 64 columns, or looks the same; encode each record on one line (`base64 -w0`), \
-             or, if each line is a record, add a space to the end of the first line"
+            !has_next_line,
+            "the line has {width} columns and no padding, so it can be part of a wrapped value; encode each \
+             record on one line (`base64 -w0`), and pass --format base64-lines to declare that each line is a record"
         );
         Ok(())
     }
@@ -226,7 +217,7 @@ impl RecordReader {
                 "the input is truncated, or JSON on several lines; put each record on one line (`jq -c`), or pass \
                  --format raw for a single record"
             );
-            self.has_line_ending = self.line.pop_if(|byte| *byte == b'\n').is_some();
+            self.line.pop_if(|byte| *byte == b'\n');
             self.line.pop_if(|byte| *byte == b'\r');
             if !self.line.trim_ascii().is_empty() {
                 ensure!(
@@ -304,7 +295,7 @@ mod tests {
         }
         let source = Source::Stream(Box::new(StrictPipe(pipe)));
         let mut reader = RecordReader::new(source, "test".into(), RecordFormat::Base64);
-        for size_bytes in [48, 20, 30] {
+        for size_bytes in [47, 20, 30, 63] {
             let line = BASE64_STANDARD.encode(vec![7; size_bytes]) + "\n";
             io::Write::write_all(&mut writer, line.as_bytes()).unwrap();
             assert_eq!(reader.read_record().unwrap().unwrap().0.len(), size_bytes);
@@ -381,50 +372,31 @@ mod tests {
 
     #[test]
     fn refuses_wrapped_base64_before_its_first_fragment() {
-        for sizes in [
-            &[57, 57, 57, 29][..],
-            &[48, 1],
-            &[57, 56],
-            &[57, 57, 3, 57, 9],
-            &[57, 43, 57, 43, 57, 43],
-            &[57, 43, 20],
-            &[9, 57, 9],
-            &[57, 57],
-            &[48, 5, 48],
-            &[48, 48, 47, 48],
-        ] {
-            for ending in ["\n", "\r\n"] {
-                let content = encode_lines(sizes).replace('\n', ending);
-                let error = read_all(content.as_bytes(), RecordFormat::Base64).unwrap_err();
-                let message = format!("{error:#}");
-                assert!(
-                    message.contains("line 1: the input is base64 that is wrapped"),
-                    "{message}"
-                );
+        let beyond_buffer = vec![100; 20_000];
+        for records in [&[][..], &[9], &[100, 58], &beyond_buffer] {
+            for value in [&[57, 57, 57, 29][..], &[48, 1], &[48, 48], &[57, 57], &[45, 3], &[60, 9]]
+            {
+                for ending in ["\n", "\r\n", " \n\n"] {
+                    let content =
+                        encode_lines(records) + &encode_lines(value).replace('\n', ending);
+                    let error = read_all(content.as_bytes(), RecordFormat::Base64).unwrap_err();
+                    let message = format!("{error:#}");
+                    let location = format!("test, line {}: the line has", records.len() + 1);
+                    assert!(message.starts_with(&location), "{message}");
+                }
             }
         }
-        let content = encode_lines(&[57, 9]);
-        assert!(read_all(content.trim_end().as_bytes(), RecordFormat::Base64).is_err());
-    }
-
-    /// A known issue: the input equals two records of 48 bytes.
-    #[test]
-    #[should_panic(expected = "the value was split")]
-    fn refuses_a_value_that_fills_its_lines_of_64_columns() {
-        let result = read_all(encode_lines(&[48, 48]).as_bytes(), RecordFormat::Base64);
-        assert!(result.is_err(), "the value was split");
     }
 
     #[test]
-    fn accepts_base64_records_that_have_the_width_of_wrapped_lines() {
-        let beyond_buffer = [48; 20_000];
-        for sizes in [&[48, 48, 48][..], &beyond_buffer, &[48, 5, 49], &[57, 57, 58], &[9, 57]] {
-            let records = read_all(encode_lines(sizes).as_bytes(), RecordFormat::Base64).unwrap();
-            assert_eq!(records.iter().map(Vec::len).collect::<Vec<_>>(), sizes);
-        }
-        for sizes in [&[57, 57, 9][..], &[48, 5, 48], &[48, 48, 47, 48], &[9, 57, 9]] {
-            let content = encode_lines(sizes).replacen('\n', " \n", 1);
-            let records = read_all(content.as_bytes(), RecordFormat::Base64).unwrap();
+    fn accepts_base64_records_that_are_unambiguous_or_declared() {
+        for (format, sizes) in [
+            (RecordFormat::Base64, &[48][..]),
+            (RecordFormat::Base64, &[9, 42, 47, 56, 63, 57]),
+            (RecordFormat::Base64Lines, &[48, 48, 48]),
+            (RecordFormat::Base64Lines, &[57, 57, 9]),
+        ] {
+            let records = read_all((encode_lines(sizes) + "\n").as_bytes(), format).unwrap();
             assert_eq!(records.iter().map(Vec::len).collect::<Vec<_>>(), sizes);
         }
     }

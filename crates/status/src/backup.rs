@@ -1,6 +1,9 @@
 //! The age and the problems of the cluster's backup.
 
-use std::{collections::{BTreeMap, BTreeSet}, time::Duration};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    time::Duration,
+};
 
 use serde::Serialize;
 use tailfold_client::{ClusterBackup, ClusterStatus};

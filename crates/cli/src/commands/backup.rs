@@ -101,7 +101,8 @@ fn format_report(report: &BackupReport) -> String {
     }
     if report.inherited_bytes > 0 {
         let size = HumanBytes(report.inherited_bytes);
-        text += &format!("Keep the source of the restore: up to {size} remain to be copied from it.\n");
+        text +=
+            &format!("Keep the source of the restore: up to {size} remain to be copied from it.\n");
     }
     text
 }

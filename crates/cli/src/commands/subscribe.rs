@@ -1,12 +1,17 @@
 //! `tailfold subscribe`: prints an application's outputs and keeps a cursor to resume from.
 
-use std::path::{Path, PathBuf};
+use std::{
+    ffi::OsString,
+    path::{Path, PathBuf},
+};
 
 use anyhow::Context;
 use tailfold_client::{Cursor, Start, SubscribeOptions};
 use tailfold_transport::files;
 
-use crate::{connection::ClusterArguments, pipe::deliver_lines, record_printer::PrinterArguments};
+use crate::{
+    connection::ClusterArguments, output_sink::OutputSink, record_printer::PrinterArguments,
+};
 
 /// The size of the outputs after which stdout is flushed and the cursor is saved.
 const CHUNK_BYTES: usize = 4 << 20;
@@ -29,7 +34,7 @@ pub struct Arguments {
     /// Resume after the outputs that preceded this cursor, which --json prints
     #[arg(long, conflicts_with = "latest", allow_hyphen_values = true)]
     cursor: Option<Cursor>,
-    /// Resume from this file if it exists, and update it after each batch is printed
+    /// Resume from this file if it exists, and update it after each batch. Needs COMMAND, or a file or a terminal as stdout
     #[arg(long, value_name = "PATH", conflicts_with = "cursor")]
     cursor_file: Option<PathBuf>,
     /// Stop after the outputs that are committed now
@@ -38,6 +43,9 @@ pub struct Arguments {
     /// Stop after this many outputs
     #[arg(long, value_name = "N")]
     limit: Option<u64>,
+    /// Run this for each batch, with the lines on its stdin. Its exit status 0 confirms all of them
+    #[arg(last = true, value_name = "COMMAND")]
+    command: Vec<OsString>,
     #[command(flatten)]
     printer: PrinterArguments,
     #[command(flatten)]
@@ -46,6 +54,7 @@ pub struct Arguments {
 
 pub async fn run_command(arguments: Arguments) -> anyhow::Result<()> {
     let cursor_file = arguments.cursor_file;
+    let sink = OutputSink::open(&arguments.command, cursor_file.is_some())?;
     let saved_cursor =
         cursor_file.as_deref().filter(|path| path.exists()).map(read_cursor).transpose()?;
     let start = match (arguments.cursor.or(saved_cursor), arguments.latest) {
@@ -79,13 +88,11 @@ pub async fn run_command(arguments: Arguments) -> anyhow::Result<()> {
     let mut printer = arguments.printer.create_printer();
     let mut remaining_count = arguments.limit.unwrap_or(u64::MAX);
     loop {
-        // The cursor is saved after its outputs are printed, so a crash can repeat but not lose one.
+        // The cursor is saved after its outputs are confirmed, so a crash can repeat but not lose one.
         printer.write_cursor(&cursor);
+        sink.deliver_lines(&printer.take_lines())?;
         if let Some(path) = &cursor_file {
-            deliver_lines(&printer.take_lines())?;
             files::replace_file(&resolve_links(path)?, &format!("{cursor:#}\n"))?;
-        } else {
-            printer.flush_lines()?;
         }
         if remaining_count == 0 || end.as_ref().is_some_and(|end| cursor.has_reached(end)) {
             return Ok(());

@@ -63,7 +63,8 @@ async fn wait_until_independent(fixture: &Fixture) {
     wait_for_backup(fixture).await;
     let is_independent = async || {
         let status = fixture.run_command("status --json", "").await.parse_json();
-        let is_copied = status["remote_file_count"] == 0 && status["backup"]["inherited_bytes"] == 0;
+        let is_copied =
+            status["remote_file_count"] == 0 && status["backup"]["inherited_bytes"] == 0;
         assert_eq!(status["needs_restore_source"], !is_copied, "{status}");
         is_copied
     };
@@ -564,7 +565,8 @@ async fn an_added_log_node_gets_the_archive_with_which_the_cluster_runs() {
 #[tokio::test]
 async fn status_asks_for_the_source_until_the_first_checkpoint_has_counted_its_objects() {
     let [source, parent] = [(); 2].map(|()| tempdir().unwrap());
-    let config = ArchiveConfig { after_seconds: Some(1), ..create_directory_archive(source.path()) };
+    let config =
+        ArchiveConfig { after_seconds: Some(1), ..create_directory_archive(source.path()) };
     let mut fixture = Fixture::start_with(|options| options.settings.archive = Some(config)).await;
     append_keyed(&fixture, "a").await;
     wait_until_archived(&fixture).await;

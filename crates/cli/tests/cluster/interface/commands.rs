@@ -87,8 +87,10 @@ async fn appends_to_many_workloads_and_resumes_a_subscription() {
     fixture.run_command("append echo", &envelopes).await.get_text();
     fixture.wait_until_processed().await;
 
-    let first = fixture.run_command("subscribe echo --cursor-file cursor --limit 1", "").await;
-    let rest = fixture.run_command("subscribe echo --cursor-file cursor --no-follow", "").await;
+    let first =
+        fixture.run_command("subscribe echo --cursor-file cursor --limit 1 -- cat", "").await;
+    let rest =
+        fixture.run_command("subscribe echo --cursor-file cursor --no-follow -- cat", "").await;
     let mut lines: Vec<_> = first.get_text().lines().chain(rest.get_text().lines()).collect();
     lines.sort_by_key(|line| line.split_once('\t').unwrap().0);
     let expected_lines = [
@@ -99,7 +101,10 @@ async fn appends_to_many_workloads_and_resumes_a_subscription() {
     ];
     assert_eq!(lines, expected_lines);
     assert_eq!(
-        fixture.run_command("subscribe echo --cursor-file cursor --no-follow", "").await.get_text(),
+        fixture
+            .run_command("subscribe echo --cursor-file cursor --no-follow -- cat", "")
+            .await
+            .get_text(),
         ""
     );
 }
@@ -113,7 +118,7 @@ async fn saves_the_cursor_in_the_target_of_a_symbolic_link() {
     for (data, path) in [("a", "link"), ("b", "target"), ("c", "link"), ("d", "target")] {
         fixture.append(data).await;
         fixture.wait_until_processed().await;
-        let command = format!("subscribe echo --no-follow --cursor-file {path}");
+        let command = format!("subscribe echo --no-follow --cursor-file {path} -- cat");
         assert_eq!(fixture.run_command(&command, "").await.get_text(), format!("m1\t{data}\n"));
     }
 }
@@ -128,7 +133,7 @@ async fn saves_the_cursor_in_the_current_target_of_a_linked_directory() {
         std::fs::rename(link.with_file_name("next"), &link).unwrap();
     };
     switch_link("release-1");
-    fixture.run_checked("subscribe echo --no-follow --cursor-file current/cursor").await;
+    fixture.run_checked("subscribe echo --no-follow --cursor-file current/cursor -- cat").await;
     let cursor_file = link.join("cursor");
     let first_cursor = std::fs::read(&cursor_file).unwrap();
     let switch_during_run = async {
@@ -142,7 +147,7 @@ async fn saves_the_cursor_in_the_current_target_of_a_linked_directory() {
         crate::support::wait_until("release-2 has a cursor", async || cursor_file.exists()).await
     };
     tokio::select! {
-        reply = fixture.run_command("subscribe echo --cursor-file current/cursor", "") => {
+        reply = fixture.run_command("subscribe echo --cursor-file current/cursor -- cat", "") => {
             panic!("the subscriber has exited: {}", reply.stderr)
         }
         result = switch_during_run => result.unwrap(),
@@ -155,9 +160,12 @@ async fn refuses_a_cursor_of_another_key_prefix() {
     fixture.append("outside the prefix").await;
     fixture.wait_until_processed().await;
     let arguments = "subscribe echo --cursor-file cursor --no-follow";
-    let reply = fixture.run_command(&format!("{arguments} --key-prefix eu-"), "").await;
+    let reply = fixture.run_command(&format!("{arguments} --key-prefix eu- -- cat"), "").await;
     assert_eq!(reply.get_text(), "");
-    fixture.run_command(arguments, "").await.assert_command_failure("key prefix");
+    fixture
+        .run_command(&format!("{arguments} -- cat"), "")
+        .await
+        .assert_command_failure("key prefix");
 }
 
 #[tokio::test]
@@ -170,7 +178,8 @@ async fn closed_stdout_changes_the_exit_status_only_for_a_lost_token() {
     for (arguments, expected_error) in [
         ("append echo m1 --data b", None),
         ("read echo m1 --follow", None),
-        ("subscribe echo --cursor-file cursor", None),
+        ("subscribe echo", None),
+        ("subscribe echo --cursor-file cursor -- cat", Some("has not confirmed its batch")),
         ("state echo m1", None),
         ("explain echo m1", None),
         ("completions bash", None),
@@ -190,7 +199,8 @@ async fn closed_stdout_changes_the_exit_status_only_for_a_lost_token() {
             None => assert_eq!((reply.status, &*reply.stderr), (0, ""), "{arguments}"),
         }
     }
-    let reply = fixture.run_command("subscribe echo --cursor-file cursor --limit 2", "").await;
+    let reply =
+        fixture.run_command("subscribe echo --cursor-file cursor --limit 2 -- cat", "").await;
     assert_eq!(reply.get_text(), "m1\ta\nm1\tb\n");
 }
 

@@ -156,46 +156,35 @@ async fn a_prefix_resumes_in_a_short_idle_period_that_the_horizon_has_entered() 
     panic!("the horizon passed every idle period");
 }
 
-#[tokio::test(flavor = "multi_thread")]
-async fn a_cursor_file_does_not_pass_lines_that_the_reader_of_a_pipe_discards() {
-    let fixture = start_single_shard().await;
-    for data in ["a", "b", "c"] {
-        call_workload(&fixture, "m1", data).await;
-    }
-    let command = "subscribe echo --no-follow --cursor-file cursor";
-    let mut head = std::process::Command::new("head");
-    let mut head = head.arg("-1").stdin(Stdio::piped()).stdout(Stdio::piped()).spawn().unwrap();
-    let pipe = head.stdin.take().unwrap();
-    fixture.run_configured_command(command, "", |command| command.stdout(pipe)).await.get_text();
-    assert_eq!(head.wait_with_output().unwrap().stdout, b"m1\ta\n");
-    let reply = fixture.run_command(command, "").await;
-    assert!(reply.get_text().ends_with("m1\tb\nm1\tc\n"), "{reply:?}");
-    assert_eq!(fixture.run_command(command, "").await.get_text(), "");
-}
-
 /// Node.js gives a child process a socket pair instead of a pipe.
 #[tokio::test(flavor = "multi_thread")]
-async fn a_cursor_file_does_not_pass_lines_that_the_reader_of_a_socket_discards() {
+async fn a_cursor_file_passes_only_confirmed_lines() {
     let fixture = start_single_shard().await;
     for data in ["a", "b", "c"] {
         call_workload(&fixture, "m1", data).await;
     }
     let command = "subscribe echo --no-follow --cursor-file cursor";
-    let run_with_reader = async |reader_arguments: &[&str]| {
-        let sockets = <[_; 2]>::from(std::os::unix::net::UnixStream::pair().unwrap());
-        let [input, output] = sockets.map(std::os::fd::OwnedFd::from);
-        let reader = (std::process::Command::new("head").args(reader_arguments))
-            .stdin(input)
-            .stdout(Stdio::piped())
-            .spawn()
-            .unwrap();
-        fixture.run_configured_command(command, "", |child| child.stdout(output)).await.get_text();
-        String::from_utf8(reader.wait_with_output().unwrap().stdout).unwrap()
-    };
-    assert_eq!(run_with_reader(&["-1"]).await, "m1\ta\n");
-    let text = run_with_reader(&["-9"]).await;
-    assert!(text.ends_with("m1\tb\nm1\tc\n"), "{text:?}");
-    assert_eq!(run_with_reader(&["-9"]).await, "");
+    let (socket, _reader) = std::os::unix::net::UnixStream::pair().unwrap();
+    for stdout in [Stdio::piped(), std::os::fd::OwnedFd::from(socket).into()] {
+        let reply = fixture.run_configured_command(command, "", |child| child.stdout(stdout)).await;
+        reply.assert_command_failure("replace `| COMMAND` with `-- COMMAND`");
+    }
+    fixture.write_file("fails", "head -1; exit 3");
+    fixture.write_file("dies", "cat >/dev/null; kill -9 $$");
+    for (reader, cause) in
+        [("sh fails", "status: 3"), ("sh dies", "SIGKILL"), ("./absent", "start")]
+    {
+        let reply = fixture.run_command(&format!("{command} -- {reader}"), "").await;
+        reply.assert_command_failure(cause);
+    }
+    let reply = fixture.run_command(&format!("{command} --limit 2 -- cat"), "").await;
+    assert_eq!(reply.get_text(), "m1\ta\nm1\tb\n");
+    let path = fixture.write_file("outputs", "");
+    for _ in 0..2 {
+        let file = std::fs::File::options().append(true).open(&path).unwrap();
+        fixture.run_configured_command(command, "", |child| child.stdout(file)).await.get_text();
+        assert_eq!(std::fs::read_to_string(&path).unwrap(), "m1\tc\n");
+    }
 }
 
 /// nginx uses HTTP/1.0 by default, and completes its own response after a regular close.

@@ -1,0 +1,78 @@
+//! The receiver of the lines of `subscribe`. A cursor file passes only lines that it has confirmed.
+//!
+//! A pipe or a socket confirms nothing: a reader that processes its lines makes the same system
+//! calls as one that discards them, or that dies with them in its buffer.
+
+use std::{
+    ffi::OsString,
+    fs::File,
+    io::{self, ErrorKind, Write},
+    os::{fd::AsFd, unix::fs::FileTypeExt},
+    process::{Command, Stdio},
+};
+
+use anyhow::{Context, ensure};
+
+use crate::output::write_stdout;
+
+pub enum OutputSink {
+    Stdout,
+    /// Stdout is this regular file, which confirms lines with a sync.
+    SyncedFile(File),
+    /// Runs once for each batch, and confirms it with the exit status 0.
+    Command {
+        program: OsString,
+        arguments: Vec<OsString>,
+    },
+}
+
+impl OutputSink {
+    /// `command` is empty for stdout.
+    pub fn open(command: &[OsString], has_cursor_file: bool) -> anyhow::Result<Self> {
+        if let [program, arguments @ ..] = command {
+            return Ok(Self::Command { program: program.clone(), arguments: arguments.to_vec() });
+        } else if !has_cursor_file {
+            return Ok(Self::Stdout);
+        }
+        let stdout = File::from(io::stdout().as_fd().try_clone_to_owned()?);
+        let file_type = stdout.metadata()?.file_type();
+        ensure!(
+            !file_type.is_fifo() && !file_type.is_socket(),
+            "--cursor-file cannot tell whether the reader of a pipe or a socket has processed a line, and would \
+             skip the lines that it discards; replace `| COMMAND` with `-- COMMAND`, which runs it for each \
+             batch and saves the cursor if it exits with 0, or redirect stdout to a file"
+        );
+        Ok(if file_type.is_file() { Self::SyncedFile(stdout) } else { Self::Stdout })
+    }
+
+    /// Returns once the receiver has confirmed `lines`.
+    pub fn deliver_lines(&self, lines: &[u8]) -> anyhow::Result<()> {
+        match self {
+            _ if lines.is_empty() => Ok(()),
+            Self::Stdout => write_stdout(lines),
+            Self::SyncedFile(file) => {
+                write_stdout(lines)?;
+                file.sync_data().context("cannot sync stdout")
+            }
+            Self::Command { program, arguments } => {
+                run_batch_command(Command::new(program).args(arguments), lines).with_context(|| {
+                    format!(
+                        "{} has not confirmed its batch, so the cursor stays before it",
+                        program.display()
+                    )
+                })
+            }
+        }
+    }
+}
+
+fn run_batch_command(command: &mut Command, lines: &[u8]) -> anyhow::Result<()> {
+    let mut child = command.stdin(Stdio::piped()).spawn().context("cannot start it")?;
+    let write_result = child.stdin.take().expect("stdin is a pipe").write_all(lines);
+    let status = child.wait()?;
+    ensure!(status.success(), "it ended with {status}");
+    write_result.map_err(|error| match error.kind() {
+        ErrorKind::BrokenPipe => anyhow::anyhow!("it exited before the end of its stdin"),
+        _ => error.into(),
+    })
+}
