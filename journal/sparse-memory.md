@@ -79,3 +79,35 @@ sizing the outcomes once, would each save under 1%.
 
 Detection and placement are unchanged. A small restore makes no system call, and faults only as the heap grows. A start
 function no longer runs for each restore. A dense restore costs what it did.
+
+## Memories of any size, without a mapping for each
+
+An agent of 0.4 exited near 27,000 memories above 2 MiB, because each had its own kernel mappings. From 13,000 on, each also
+copied its constants. Any copy-on-write view of a file costs at least one mapping, so no layout of mappings reaches 100,000.
+
+| Option | Verdict |
+|---|---|
+| Map the constants only during a call | Not built: each call would fault in the pages of its model again |
+| Test each load's address, and read constants from a shared memory | Not built: it slows every guest to help the 20,001st workload |
+| Kernel same-page merging | Needs a host setting, and merges only after the copies exist |
+| Slots of 16 MiB in slabs | Kept. Growth out of a slot copies it, so larger ones would stall |
+| Sparse memories of any size, and of any line count once the mappings are used up | Kept. Lines are now sorted, so that a page is found by binary search |
+
+A test now holds 100,000 memories of 3 MiB, and then 70,000 of 19 MiB, each with 1 MiB of constants, in under 64 KiB each.
+
+**A guess that was not confirmed:** that a forest of 4 MB runs faster on one scratch memory than at 1,000 addresses, whose
+translations are not cached. Single runs on a busy machine gave these times for each input. Noise exceeds any gain below
+300 KB, so the limit stays at 128 lines.
+
+| State | Dense, µs | Sparse, µs |
+|---|---|---|
+| 30 KB | 107 | 162 |
+| 100 KB | 257 | 97 |
+| 300 KB | 119, 189 | 274, 186 |
+| 1 MB | 141 | 525 |
+| 3 MB | 288, 150 | 1,140, 821 |
+
+**A mistake:** at first any memory stayed sparse while few lines changed. Growth counts as a write of all added pages, so a guest
+that grew by 2 GB had them all scanned. A memory with over 16 MiB besides its constants is therefore dense while mappings remain.
+
+A memory that becomes dense keeps the scratch memory, and now returns the zero pages that other states had touched.

@@ -22,6 +22,40 @@ const GROWING_MODULE: &[u8] = br#"(module (memory (export "memory") 1)
             (local.set $address (i32.add (local.get $address) (i32.const 8)))
             (br_if 0 (i32.lt_u (local.get $address) (i32.shl (memory.size) (i32.const 16)))))))"#;
 
+/// Walks 1,000 trees of depth 8 in 4 MB of constants, and changes one word of its state. The first
+/// input fills `state_bytes`.
+fn build_forest(state_bytes: usize) -> String {
+    const FOREST_BYTES: usize = 1000 * 4096;
+    let mut random = 1u64;
+    let forest: String = (0..FOREST_BYTES)
+        .map(|_| {
+            random = random.wrapping_mul(6364136223846793005).wrapping_add(1);
+            char::from(b'a' + (random >> 60) as u8)
+        })
+        .collect();
+    let page_count = (FOREST_BYTES + state_bytes).div_ceil(65_536);
+    format!(
+        r#"(module (import "tailfold" "emit" (func $emit (param i32 i32)))
+        (memory (export "memory") {page_count}) (data (i32.const 0) "{forest}")
+        (func (export "apply") (param i32) (param $offset i64) (param i64)
+            (local $tree i32) (local $node i32) (local $hash i32)
+            (if (i64.eqz (local.get $offset))
+                (then (memory.fill (i32.const {FOREST_BYTES}) (i32.const 1) (i32.const {state_bytes}))))
+            (loop $trees
+                (local.set $hash (i32.mul (i32.add (local.get $tree) (i32.wrap_i64 (local.get $offset))) (i32.const 0x9e3779b1)))
+                (local.set $node (i32.const 1))
+                (loop $levels
+                    (local.set $hash (i32.mul (i32.const 0x9e3779b1) (i32.xor (local.get $hash)
+                        (i32.load (i32.add (local.get $tree) (i32.shl (local.get $node) (i32.const 3)))))))
+                    (local.set $node (i32.add (i32.shl (local.get $node) (i32.const 1)) (i32.shr_u (local.get $hash) (i32.const 31))))
+                    (br_if $levels (i32.lt_u (local.get $node) (i32.const 512))))
+                (local.set $tree (i32.add (local.get $tree) (i32.const 4096)))
+                (br_if $trees (i32.lt_u (local.get $tree) (i32.const {FOREST_BYTES}))))
+            (i32.store8 offset={FOREST_BYTES} (i32.rem_u (local.get $hash) (i32.const {state_bytes})) (local.get $node))
+            (call $emit (i32.const {FOREST_BYTES}) (i32.const 4))))"#
+    )
+}
+
 fn measure_cpu<T>(operation: impl FnOnce() -> T) -> (T, Duration) {
     let read_clock = || Duration::try_from(clock_gettime(ClockId::ThreadCPUTime)).unwrap();
     let start = read_clock();
@@ -57,7 +91,7 @@ fn time_fold(
     instance_count: usize,
     is_zipf: bool,
 ) {
-    const INPUT_COUNT: u32 = 1_000_000;
+    let input_count: u32 = if name.starts_with("forest") { 20_000 } else { 1_000_000 };
     let mut outputs = Vec::new();
     let (initial_bytes, first_input) = (read_resident_bytes(), encode_input(0));
     let (mut workloads, creation_time) = measure_cpu(|| {
@@ -71,7 +105,7 @@ fn time_fold(
     let instance_bytes = read_resident_bytes().saturating_sub(initial_bytes) / instance_count;
 
     let (mut random, mut offsets) = (1u64, vec![0; instance_count]);
-    let inputs: Vec<_> = (0..INPUT_COUNT)
+    let inputs: Vec<_> = (0..input_count)
         .map(|_| {
             random = random.wrapping_mul(6364136223846793005).wrapping_add(1);
             let (fraction, count) = (random as f64 / u64::MAX as f64, instance_count as f64);
@@ -96,11 +130,11 @@ fn time_fold(
         workloads.iter().map(|workload| workload.get_replay_cost().estimate_duration()).sum();
     print!(
         "{name}: {:.2?} and {} gas per input",
-        duration / INPUT_COUNT,
-        gas / u64::from(INPUT_COUNT)
+        duration / input_count,
+        gas / u64::from(input_count)
     );
     if instance_count == 1 {
-        println!(" (estimate {:.2?})", estimate / INPUT_COUNT);
+        println!(" (estimate {:.2?})", estimate / input_count);
     } else {
         println!(
             "; {:.1?} and {instance_bytes} bytes per instance",
@@ -168,6 +202,15 @@ fn main() {
     for (name, program, encode_input, instance_count, is_zipf) in cases {
         if is_selected(name) {
             time_fold(name, program, encode_input, instance_count, is_zipf);
+        }
+    }
+    for state_bytes in [1000, 100_000, 1_000_000] {
+        let name = format!("forest uniform 1k, state_bytes={state_bytes}");
+        if is_selected(&name) {
+            let source = build_forest(state_bytes);
+            let program =
+                runtime.load_source(source.as_bytes(), DeploymentId(1), GuestLimits::default());
+            time_fold(&name, &program.unwrap(), |_| Vec::new(), 1000, false);
         }
     }
     let growing = load_source(GROWING_MODULE);

@@ -14,6 +14,7 @@ pub struct InitialMemory {
     pages: Vec<Option<Box<Page>>>,
     /// The indexes of the pages that differ from the module's data image.
     written_pages: Vec<usize>,
+    constant_bytes: usize,
 }
 
 impl InitialMemory {
@@ -28,12 +29,18 @@ impl InitialMemory {
                 .iter()
                 .map(|page| (!is_zero_page(page)).then(|| Box::new(*page)))
                 .collect(),
+            constant_bytes: pages.iter().filter(|page| !is_zero_page(*page)).count() * PAGE_BYTES,
             written_pages: (0..pages.len()).filter(is_written).collect(),
         })
     }
 
     pub fn get_size_bytes(&self) -> usize {
         self.pages.len() * PAGE_BYTES
+    }
+
+    /// Returns the RAM that a copy takes if it shares nothing.
+    pub fn get_constant_bytes(&self) -> usize {
+        self.constant_bytes
     }
 
     /// A page past the end is zero.

@@ -12,7 +12,7 @@ use crate::{
     memory::GuestMemory,
     monitor::check_monitor,
     prefetch::WorkingSet,
-    sparse::{MAX_SPARSE_MEMORY_BYTES, ScratchMemory, SparseMemory},
+    sparse::{ScratchMemory, SparseMemory},
 };
 
 /// Of this much of a dense memory, about a quarter is resident. The rest is unused stack and heap,
@@ -37,13 +37,7 @@ impl Instance {
     /// Returns the program's initial state, with its memory grown to `memory_bytes`.
     pub fn new(program: &Program, memory_bytes: usize) -> Result<Self, RuntimeError> {
         check_monitor(|monitor| monitor.reserve_memory(memory_bytes))?;
-        let memory = if memory_bytes <= MAX_SPARSE_MEMORY_BYTES {
-            Memory::Sparse(SparseMemory::new(memory_bytes), None)
-        } else {
-            let mut memory = program.create_memory()?;
-            memory.set_size(memory_bytes)?;
-            Memory::Dense(memory, WorkingSet::default())
-        };
+        let memory = Memory::Sparse(SparseMemory::new(memory_bytes), None);
         Ok(Self { program: program.clone(), memory, globals: None })
     }
 
@@ -117,7 +111,9 @@ impl Instance {
                 let mut scratch = borrowed.take().expect("a call has run");
                 match scratch.store_writes(self.program.get_initial_memory(), call, memory)? {
                     true => thread_state.scratch = Some(scratch),
-                    false => self.memory = Memory::Dense(scratch.memory, WorkingSet::default()),
+                    false => {
+                        self.memory = Memory::Dense(scratch.into_dense(), WorkingSet::default())
+                    }
                 }
             }
             Memory::Dense(memory, working_set) => {
@@ -161,10 +157,13 @@ impl Instance {
 
     #[inline]
     pub fn estimate_resident_bytes(&self) -> usize {
-        let size_bytes = self.get_memory_bytes();
         match &self.memory {
             Memory::Sparse(memory, _) => memory.get_allocated_bytes(),
-            Memory::Dense(..) => size_bytes - size_bytes.min(PARTLY_RESIDENT_BYTES) / 4 * 3,
+            Memory::Dense(memory, _) => {
+                let size_bytes = memory.get_bytes().len();
+                let unused_bytes = size_bytes.min(PARTLY_RESIDENT_BYTES) / 4 * 3;
+                (size_bytes - unused_bytes.max(memory.get_shared_bytes())).max(PAGE_BYTES)
+            }
         }
     }
 
@@ -185,7 +184,7 @@ impl Instance {
         match &mut self.memory {
             Memory::Sparse(memory, _) => {
                 memory.write_page(self.program.get_initial_memory(), index, page);
-                if memory.exceeds_line_limit() {
+                if memory.exceeds_line_limit(self.program.get_initial_memory()) {
                     let mut dense = self.program.create_memory()?;
                     memory.copy_to(&mut dense)?;
                     self.memory = Memory::Dense(dense, WorkingSet::default());

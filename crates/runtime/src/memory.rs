@@ -42,6 +42,26 @@ impl GuestMemory {
         &mut self.region.as_mut_slice()[..self.size_bytes]
     }
 
+    /// Returns the size of the constants that the memory shares with others.
+    pub fn get_shared_bytes(&self) -> usize {
+        self.region.get_shared_range().len()
+    }
+
+    /// Frees the RAM at each of the sorted `addresses` whose host page is zero and private.
+    pub fn discard_zero_pages(&mut self, addresses: impl Iterator<Item = usize>) {
+        let (shared, page_bytes) = (self.region.get_shared_range(), rustix::param::page_size());
+        let bytes = self.region.as_mut_slice();
+        let is_unused = |page: &usize| {
+            !shared.contains(&(page * page_bytes))
+                && bytes[page * page_bytes..][..page_bytes].chunks(PAGE_BYTES).all(is_zero_page)
+        };
+        let pages: Vec<_> =
+            addresses.map(|address| address / page_bytes).filter(is_unused).collect();
+        for run in pages.chunk_by(|page, next| *next <= page + 1) {
+            discard_pages(&mut bytes[run[0] * page_bytes..(run[run.len() - 1] + 1) * page_bytes]);
+        }
+    }
+
     /// The memory must be zero from `size_bytes` on.
     #[inline]
     pub fn set_size(&mut self, size_bytes: usize) -> Result<(), RuntimeError> {

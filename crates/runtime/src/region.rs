@@ -6,7 +6,8 @@
 //!
 //! # Invariants
 //!
-//! - Data images use at most the mappings that `vm.max_map_count` leaves above a reserve.
+//! - Data images use at most the mappings that `vm.max_map_count` leaves above a reserve. Dedicated
+//!   regions count too, and no memory becomes dense in one unless [`has_free_mappings`].
 //! - A new region is zero, and so is every byte of a memory's region past its current size.
 //! - A dedicated region is one kernel mapping from `tail_start` on, so that one `mremap` moves that part.
 
@@ -17,7 +18,7 @@ use std::{
     ptr::null_mut,
     sync::{
         Arc, LazyLock, Mutex,
-        atomic::{AtomicUsize, Ordering::Relaxed},
+        atomic::{AtomicIsize, Ordering::Relaxed},
     },
 };
 
@@ -25,8 +26,10 @@ use rustix::mm::{self, Advice, MapFlags, MremapFlags, ProtFlags};
 
 use crate::{PAGE_BYTES, RuntimeError, data_image::DataImage};
 
-const SLOT_SIZES_BYTES: [usize; 2] = [256 << 10, 2 << 20];
-const SLAB_BYTES: usize = 64 << 20;
+const SLOT_SIZES_BYTES: [usize; 3] = [256 << 10, 2 << 20, MAX_SLOT_BYTES];
+/// Growth out of a slot copies the memory, which takes about 10 ms at this size.
+pub const MAX_SLOT_BYTES: usize = 16 << 20;
+const SLOTS_PER_SLAB: usize = 64;
 const PROTECTION: ProtFlags = ProtFlags::READ.union(ProtFlags::WRITE);
 const MAP_FLAGS: MapFlags = MapFlags::PRIVATE.union(MapFlags::NORESERVE);
 
@@ -34,13 +37,21 @@ const MAP_FLAGS: MapFlags = MapFlags::PRIVATE.union(MapFlags::NORESERVE);
 static FREE_SLOTS: [Mutex<Vec<usize>>; SLOT_SIZES_BYTES.len()] =
     [const { Mutex::new(Vec::new()) }; _];
 
-const RESERVED_MAPPING_COUNT: usize = 25_000;
+const RESERVED_MAPPING_COUNT: isize = 25_000;
+/// An image splits a mapping in two.
+const MAPPINGS_PER_IMAGE: isize = 2;
 
-/// The number of further mappings that data images may add.
-static FREE_MAPPING_COUNT: LazyLock<AtomicUsize> = LazyLock::new(|| {
+/// The number of further mappings that data images and dedicated regions may add. It is negative
+/// while memories that have grown out of their slots use the reserve.
+static FREE_MAPPING_COUNT: LazyLock<AtomicIsize> = LazyLock::new(|| {
     let limit = fs::read_to_string("/proc/sys/vm/max_map_count").unwrap_or_default();
-    limit.trim().parse().unwrap_or(0usize).saturating_sub(RESERVED_MAPPING_COUNT).into()
+    (limit.trim().parse().unwrap_or(65_530isize) - RESERVED_MAPPING_COUNT).into()
 });
+
+/// Returns whether a new region of any size can share its data image.
+pub fn has_free_mappings() -> bool {
+    FREE_MAPPING_COUNT.load(Relaxed) > MAPPINGS_PER_IMAGE
+}
 
 fn create_allocation_error(size_bytes: usize, error: rustix::io::Errno) -> RuntimeError {
     RuntimeError::Host(format!("cannot allocate guest memory: size_bytes={size_bytes}: {error}"))
@@ -69,7 +80,7 @@ fn map_anonymous(size_bytes: usize) -> Result<usize, RuntimeError> {
         .map_err(|error| create_allocation_error(size_bytes, error))
 }
 
-/// Zeroes `bytes`, which is a whole number of WebAssembly pages of a region, and frees its RAM.
+/// Zeroes `bytes`, which is a whole number of host pages of a region outside its image, and frees its RAM.
 pub fn discard_pages(bytes: &mut [u8]) {
     // SAFETY: the range is exclusively borrowed, private and anonymous, so it reads as zero after.
     let result =
@@ -89,12 +100,11 @@ pub fn is_zero_page(page: &[u8]) -> bool {
 struct ImageMapping {
     image: Arc<DataImage>,
     range: Range<usize>,
-    mapping_count: usize,
 }
 
 impl Drop for ImageMapping {
     fn drop(&mut self) {
-        FREE_MAPPING_COUNT.fetch_add(self.mapping_count, Relaxed);
+        FREE_MAPPING_COUNT.fetch_add(MAPPINGS_PER_IMAGE, Relaxed);
     }
 }
 
@@ -113,22 +123,19 @@ impl Region {
         let slot_class = SLOT_SIZES_BYTES.iter().position(|&slot_bytes| size_bytes <= slot_bytes);
         let Some(class) = slot_class else {
             let capacity_bytes = size_bytes.next_power_of_two();
-            return Ok(Self {
-                address: map_anonymous(capacity_bytes)?,
-                capacity_bytes,
-                slot_class,
-                image: None,
-                tail_start: 0,
-            });
+            let address = map_anonymous(capacity_bytes)?;
+            FREE_MAPPING_COUNT.fetch_sub(1, Relaxed);
+            return Ok(Self { address, capacity_bytes, slot_class, image: None, tail_start: 0 });
         };
         let capacity_bytes = SLOT_SIZES_BYTES[class];
         let mut free_slots = FREE_SLOTS[class].lock().expect("no panic holds the lock");
         if free_slots.is_empty() {
-            let slab = map_anonymous(SLAB_BYTES)?;
+            let slab_bytes = SLOTS_PER_SLAB * capacity_bytes;
+            let slab = map_anonymous(slab_bytes)?;
             // The kernel rejoins the parts of a mapping only if it was written before an image split it.
             // SAFETY: the slab is new and writable.
             unsafe { (slab as *mut u8).write_volatile(0) };
-            free_slots.extend((slab..slab + SLAB_BYTES).step_by(capacity_bytes).rev());
+            free_slots.extend((slab..slab + slab_bytes).step_by(capacity_bytes).rev());
         }
         Ok(Self {
             address: free_slots.pop().expect("a slab has slots"),
@@ -150,14 +157,11 @@ impl Region {
     /// Returns the mapped range, or `None` if `image` has no file or no mappings remain.
     fn map_image(&mut self, image: &Arc<DataImage>) -> Result<Option<Range<usize>>, RuntimeError> {
         let Some((file, range)) = image.get_file() else { return Ok(None) };
-        // An image splits a slab in two, and a dedicated region shares no part with a neighbor.
-        let mapping_count = if self.slot_class.is_some() { 2 } else { 3 };
-        let take_mappings = |count: usize| count.checked_sub(mapping_count);
+        let take_mappings = |count| Some(count - MAPPINGS_PER_IMAGE).filter(|rest| *rest >= 0);
         if FREE_MAPPING_COUNT.fetch_update(Relaxed, Relaxed, take_mappings).is_err() {
             return Ok(None);
         }
-        self.image =
-            Some(ImageMapping { image: image.clone(), range: range.clone(), mapping_count });
+        self.image = Some(ImageMapping { image: image.clone(), range: range.clone() });
         self.tail_start = range.end;
         self.replace_mapping(range, Some(file))
             .map_err(|error| create_allocation_error(range.len(), error))?;
@@ -179,6 +183,11 @@ impl Region {
                 None => map_zero_pages(pointer, range.len(), flags).map(drop),
             }
         }
+    }
+
+    /// Returns the range that maps the data image. It is empty if the image was copied.
+    pub fn get_shared_range(&self) -> Range<usize> {
+        self.image.as_ref().map(|mapping| mapping.range.clone()).unwrap_or_default()
     }
 
     pub fn get_capacity_bytes(&self) -> usize {
@@ -256,7 +265,9 @@ impl Drop for Region {
             discard_pages(self.as_mut_slice());
             FREE_SLOTS[class].lock().expect("no panic holds the lock").push(self.address);
             return;
-        } else if self.capacity_bytes == 0 {
+        }
+        FREE_MAPPING_COUNT.fetch_add(1, Relaxed);
+        if self.capacity_bytes == 0 {
             return;
         }
         // SAFETY: the region owns the whole mapping, and nothing borrows it.

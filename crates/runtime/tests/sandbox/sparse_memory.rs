@@ -50,9 +50,9 @@ struct Write {
 }
 
 prop_compose! {
-    /// The long writes overflow the undo slot, and the large growth exceeds a sparse memory.
+    /// The long writes overflow the undo slot, and the largest growth exceeds a sparse memory.
     fn generate_write()(
-        added_page_count in prop_oneof![40 => Just(0), 6 => 1..3usize, 1 => Just(32)],
+        added_page_count in prop_oneof![40 => Just(0), 6 => 1..3usize, 2 => Just(32), 1 => Just(260)],
         distance_bytes in prop_oneof![0..300usize, 0..30_000usize],
         length in prop_oneof![12 => 1..200usize, 3 => 2000..5000usize, 1 => Just(35_000)],
         value in 0..2u8,
