@@ -85,7 +85,14 @@ impl Fetcher {
         self.histories
             .insert(workload, RestoreRequest { app, priority, connection, sent_at: now, from });
         let is_bulk = priority == Priority::Bulk;
-        let request = AgentMessage::HistoryRequest { workload, from, end, limit_bytes, is_bulk };
+        let request = AgentMessage::HistoryRequest {
+            workload,
+            from,
+            end,
+            limit_bytes,
+            is_bulk,
+            accepts_deltas: false,
+        };
         port.send_message(network, connection, request);
     }
 

@@ -305,6 +305,7 @@ impl UncommittedResults {
             },
             effects: StepEffects(&step_effects),
             input_digest: inputs.map(|entry| entry.input_digest).sum(),
+            delta: Default::default(),
             timers: summary.map(|summary| StepTimers {
                 timer_count,
                 summary,

@@ -209,7 +209,7 @@ impl Dispatcher {
                     self.handle_report(context.now.monotonic, shard, link, report);
                 }
             }
-            AgentMessage::HistoryRequest { workload, from, end, limit_bytes, is_bulk } => {
+            AgentMessage::HistoryRequest { workload, from, end, limit_bytes, is_bulk, .. } => {
                 let end = end.min(self.router.get_input_tail(shard.state, workload));
                 let accepts_timer_snapshot =
                     from.is_none() && self.router.offer_timer_snapshot(shard.state, workload);

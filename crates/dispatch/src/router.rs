@@ -163,7 +163,13 @@ impl Router {
                 (true, false) => {
                     // The owner takes the snapshots among timers.
                     let is_snapshot_point = step.is_snapshot_point && position.timer_count == 0;
-                    let item = FeedItem::Progress { workload: index, position, is_snapshot_point };
+                    let is_tracked = false;
+                    let item = FeedItem::Progress {
+                        workload: index,
+                        position,
+                        is_snapshot_point,
+                        is_tracked,
+                    };
                     (item, Urgency::Piggyback)
                 }
                 (false, true) => {

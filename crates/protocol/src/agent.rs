@@ -24,6 +24,7 @@ pub use self::load::{
 use crate::{
     AppId, DeploymentId, Error, InputOffset, LaneId, NodeId, Term, Timestamp, WorkloadIndex,
     define_batch,
+    delta::{Delta, DeltaBatch},
     deployment::{Boundary, Deployment},
     pause::{Revision, Skip},
     records::{InputBatch, InputRecord},
@@ -60,6 +61,8 @@ pub enum AgentMessage {
         /// Whether no producer and no query waits for the answer.
         #[serde(default, with = "crate::version::since_v3")]
         is_bulk: bool,
+        #[serde(default, with = "crate::version::since_v5")]
+        accepts_deltas: bool,
     },
     /// From the leader, on the connection of the request.
     History { workload: WorkloadIndex, result: Result<Box<RestoreData>, Error> },
@@ -69,6 +72,8 @@ pub enum AgentMessage {
     Upload { workload: WorkloadIndex, part: SnapshotPart },
     /// From the agent, for each [`FeedItem::Query`].
     QueryReply(crate::live_query::QueryReply),
+    /// From the leader, once on each connection: the shard stores the deltas of steps.
+    DeltasEnabled,
 }
 
 /// One event that a leader pushes to an agent.
@@ -102,6 +107,9 @@ pub enum FeedItem<'a> {
         workload: WorkloadIndex,
         position: Position,
         is_snapshot_point: bool,
+        /// Whether a delta covers the step or will, so that a standby need not fold it.
+        #[serde(default, with = "crate::version::since_v5")]
+        is_tracked: bool,
     },
     /// Starts or updates an assignment. The agent answers with [`Notice::Ready`].
     Assign(Box<Assignment>),
@@ -120,6 +128,14 @@ pub enum FeedItem<'a> {
     Query(crate::live_query::LiveQuery),
     /// Asks an agent without inputs for a report, to measure its answer time.
     Probe,
+    /// The delta of another agent's step, before its [`FeedItem::Progress`].
+    Delta {
+        workload: WorkloadIndex,
+        #[serde(borrow)]
+        delta: Delta<'a>,
+    },
+    /// The recipient's delta was stored, but no deltas lead to it from the latest snapshot.
+    DeltaUnlinked(WorkloadIndex),
 }
 
 define_batch!(FeedBatch of FeedItem);
@@ -166,8 +182,12 @@ pub struct RestoreData {
     pub snapshot: Option<SnapshotRecord>,
     /// The snapshot's chunks if it is small, otherwise none.
     pub chunks: Vec<Bytes>,
-    /// The first inputs after the snapshot, or from the agent's offset.
+    /// The first inputs after the deltas or the snapshot, or from the agent's offset.
     pub inputs: InputBatch,
+    /// Lead from the snapshot or the agent's offset toward `inputs`, which are empty if more follow.
+    /// `None` if the workload has never had deltas, or the agent has declined them.
+    #[serde(default, with = "crate::version::since_v5")]
+    pub deltas: Option<DeltaBatch>,
 }
 
 /// An agent's steps and flow control state for one shard.

@@ -8,6 +8,7 @@ pub mod bulk;
 pub mod cluster;
 pub mod codec;
 pub mod delay;
+pub mod delta;
 pub mod deployment;
 pub mod effect;
 pub mod error;

@@ -15,13 +15,14 @@ use crate::{
     ChunkOffset, DeploymentId, Digest, InputOffset, OutputOffset, Timestamp, WorkloadIndex,
     codec::{DecodeError, decode_sequence},
     define_batch,
+    delta::StepDelta,
     deployment::{Deployment, MigrationVerdict},
     effect::{Effect, TimerId},
     input_digest::InputDigest,
     pause::Revision,
     records::OutputBody,
     timer::{FoldPoint, StepTimers},
-    version::{since_v2, since_v3},
+    version::{since_v2, since_v3, since_v5},
 };
 
 /// How far a workload has been folded.
@@ -84,6 +85,8 @@ pub struct Step<'a, P = Position> {
     /// Present if the step fires, sets or cancels a timer under the rules of format version 3.
     #[serde(default, with = "since_v3")]
     pub timers: Option<StepTimers>,
+    #[serde(borrow, default, with = "since_v5")]
+    pub delta: StepDelta<'a>,
 }
 
 impl<'a, P> Step<'a, P> {
@@ -102,6 +105,7 @@ impl<'a, P> Step<'a, P> {
             revision: self.revision,
             effects: self.effects,
             timers: self.timers,
+            delta: self.delta,
         }
     }
 }

@@ -240,6 +240,7 @@ impl TestShard {
         let digests = self.input_digests.iter().skip(expected.next_input_offset.0 as usize);
         Step {
             timers: None,
+            delta: Default::default(),
             revision: self.state.workloads[WORKLOAD].revision,
             workload: WORKLOAD,
             expected,

@@ -93,7 +93,7 @@ fn handle_item(scope: &mut Scope<'_>, slots: &mut Slots, queues: &mut Queues, it
             slot.handle_refusal(scope, verdict, end, position);
             slot
         }
-        FeedItem::Progress { workload, position, is_snapshot_point } => {
+        FeedItem::Progress { workload, position, is_snapshot_point, .. } => {
             let Some(slot) = slots.find_slot(workload) else { return };
             slot.handle_progress(scope, position, is_snapshot_point);
             slot
@@ -123,6 +123,7 @@ fn handle_item(scope: &mut Scope<'_>, slots: &mut Slots, queues: &mut Queues, it
             slot.request_snapshot();
             slot
         }
+        FeedItem::Delta { .. } | FeedItem::DeltaUnlinked(_) => return,
         FeedItem::Probe => return scope.port.is_report_due = true,
         FeedItem::Query(query) => {
             scope.port.is_report_due = true;

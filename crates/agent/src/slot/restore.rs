@@ -231,7 +231,7 @@ impl Slot {
         from: Option<InputOffset>,
         result: Result<Box<RestoreData>, Error>,
     ) {
-        let RestoreData { snapshot, chunks, inputs } = match result {
+        let RestoreData { snapshot, chunks, inputs, .. } = match result {
             Ok(history) if self.role.is_some() => *history,
             Ok(_) => return,
             Err(error) => return self.handle_read_error(scope, error),
