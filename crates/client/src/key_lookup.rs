@@ -4,7 +4,7 @@ use std::collections::VecDeque;
 
 use tailfold_protocol::{
     Error,
-    import::{ImportRef, ImportStatus},
+    import::{ImportExtension, ImportRef, ImportStatus},
     limits::MAX_KEY_QUERY_BATCH_BYTES,
     records::{KeyQueryBatch, KeyStatus},
     shard::{ShardRequest, ShardResponse},
@@ -23,14 +23,18 @@ impl Client {
         self.request_import(import, ShardRequest::FindImport(import.clone())).await
     }
 
-    /// Makes the cluster remember a run, from format version 4.
-    pub async fn record_import(
+    /// Records that the import has the records of `file_hash`, and returns its status afterward. From
+    /// format version 5, this has no effect if `extension` expects another hash, or if the shard is at
+    /// its limit of imports.
+    pub async fn extend_import(
         &self,
         import: &ImportRef,
-        file_hash: Option<u64>,
-    ) -> Result<(), Error> {
-        let request = ShardRequest::RecordImport { import: import.clone(), file_hash };
-        self.request_import(import, request).await.map(drop)
+        file_hash: u64,
+        extension: ImportExtension,
+    ) -> Result<ImportStatus, Error> {
+        let (file_hash, extension) = (Some(file_hash), Some(extension));
+        let request = ShardRequest::RecordImport { import: import.clone(), file_hash, extension };
+        self.request_import(import, request).await
     }
 
     async fn request_import(

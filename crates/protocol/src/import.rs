@@ -4,21 +4,34 @@ use serde::{Deserialize, Serialize};
 
 use crate::AppId;
 
-/// Names the runs that have the same prefix and the same first record.
+/// For each application in each shard. Every checkpoint holds them.
+pub const MAX_IMPORT_COUNT: usize = 32_768;
+
+/// Names an import: one sequence of records, which runs can repeat and extend.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct ImportRef {
     pub app: AppId,
-    /// The workload of the first record. Its shard remembers the import.
+    /// A workload key, or a prefix of one, to which the caller may append. Its shard remembers the import.
     pub key: String,
-    /// The hash of the prefix and the first record.
     pub id: u64,
 }
 
-/// The default describes an import that has saved nothing, or that the shard has forgotten.
+/// The default describes an import that the shard does not know.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ImportStatus {
     /// Whether the first run began before the lifetime of idempotency keys.
     pub is_expired: bool,
-    /// The hash of all records of the latest run, if that read a file.
+    /// The hash of the records that runs may have sent. Release 0.4 recorded none for a pipe.
     pub file_hash: Option<u64>,
+    /// The number of those records, if they were recorded in format version 5.
+    #[serde(default, with = "crate::version::optional_since_v5")]
+    pub record_count: Option<u64>,
+}
+
+/// Makes the update of an import conditional.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct ImportExtension {
+    /// The update has no effect unless the import has this `file_hash`.
+    pub expected_hash: Option<u64>,
+    pub record_count: u64,
 }

@@ -96,8 +96,13 @@ pub enum ShardRequest {
     GetRedriveCounts { app: AppId, call_id: u64 },
     /// Returns `Import`.
     FindImport(crate::import::ImportRef),
-    /// Precedes a run's first new record. Returns `Import`.
-    RecordImport { import: crate::import::ImportRef, file_hash: Option<u64> },
+    /// Precedes the new records that `file_hash` covers. Returns `Import`.
+    RecordImport {
+        import: crate::import::ImportRef,
+        file_hash: Option<u64>,
+        #[serde(default, with = "crate::version::optional_since_v5")]
+        extension: Option<crate::import::ImportExtension>,
+    },
 }
 
 /// A batch of inputs. A retry repeats `producer`, `sequence` and `records` exactly and returns the

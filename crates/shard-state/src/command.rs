@@ -159,6 +159,8 @@ pub enum Command {
     RecordImport {
         import: ImportRef,
         file_hash: Option<u64>,
+        #[serde(default, with = "tailfold_protocol::version::since_v5")]
+        extension: Option<tailfold_protocol::import::ImportExtension>,
     },
 }
 

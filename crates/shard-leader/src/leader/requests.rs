@@ -100,8 +100,10 @@ impl Leader {
                 let response = ShardResponse::Kafka(Box::new(KafkaResponse::Heartbeats(all)));
                 requester.send_shard_result(context, Ok(response));
             }
-            ShardRequest::RecordImport { ref import, file_hash } => {
-                let command = Command::RecordImport { import: import.clone(), file_hash };
+            ShardRequest::RecordImport { ref import, file_hash, extension } => {
+                let extension = extension.filter(|_| state.active_version >= FormatVersion::V5);
+                let command =
+                    Command::RecordImport { import: import.clone(), file_hash, extension };
                 let read = self.reads.admit_read(PendingRead::new(requester, session, request))?;
                 self.proposals.push_command(command);
                 self.proposals.push_time_barrier(read);

@@ -1,20 +1,23 @@
-//! An application's latest imports. Their idempotency keys show neither that they have expired, nor
-//! which of several files with one prefix used them.
+//! An application's imports. Their idempotency keys show neither that they have expired, nor that a
+//! line has moved to another workload.
+//!
+//! From format version 5, no import is forgotten before the audit horizon has passed its start. A
+//! full table records no new one instead.
 
 use std::collections::VecDeque;
 
 use serde::{Deserialize, Serialize};
 use tailfold_protocol::{
     Timestamp,
-    import::{ImportRef, ImportStatus},
+    import::{ImportExtension, ImportRef, ImportStatus, MAX_IMPORT_COUNT},
+    version::FormatVersion,
 };
 
 use crate::state::ShardState;
 
-/// For each application. Every checkpoint holds them.
-const MAX_IMPORT_COUNT: usize = 1024;
+const MAX_IMPORT_COUNT_IN_V4: usize = 1024;
 
-/// In the order of their latest runs.
+/// In the order of their latest runs in format version 4, and of their first runs since.
 pub(super) type Imports = VecDeque<Import>;
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
@@ -23,26 +26,53 @@ pub(super) struct Import {
     /// That of the first run, which may have saved records in any shard.
     started_at: Timestamp,
     file_hash: Option<u64>,
+    #[serde(default, with = "tailfold_protocol::version::since_v5")]
+    record_count: Option<u64>,
 }
 
 impl ShardState {
     pub fn get_import_status(&self, import: &ImportRef) -> ImportStatus {
-        self.find_import(import).map_or_else(ImportStatus::default, |found| ImportStatus {
+        let imports = self.find_control(import.app).map(|control| &control.imports);
+        let found = imports.and_then(|imports| imports.iter().rfind(|other| other.id == import.id));
+        found.map_or_else(ImportStatus::default, |found| ImportStatus {
             is_expired: found.started_at < self.key_expiry,
             file_hash: found.file_hash,
+            record_count: found.record_count,
         })
     }
 
-    pub(crate) fn record_import(&mut self, import: &ImportRef, file_hash: Option<u64>) {
-        let started_at = self.find_import(import).map_or(self.time, |earlier| earlier.started_at);
+    pub(crate) fn record_import(
+        &mut self,
+        import: &ImportRef,
+        file_hash: Option<u64>,
+        extension: Option<ImportExtension>,
+    ) {
+        let (time, version) = (self.time, self.active_version);
+        let retention_start = self.horizon_start.min(self.key_expiry);
         let imports = &mut self.get_control_mut(import.app).imports;
-        imports.retain(|other| other.id != import.id);
-        imports.push_back(Import { id: import.id, started_at, file_hash });
-        imports.drain(..imports.len().saturating_sub(MAX_IMPORT_COUNT));
-    }
-
-    fn find_import(&self, import: &ImportRef) -> Option<Import> {
-        self.find_control(import.app)?.imports.iter().find(|other| other.id == import.id).copied()
+        let index = imports.iter().rposition(|other| other.id == import.id);
+        let earlier = index.map(|index| imports[index]);
+        let actual_hash = earlier.and_then(|earlier| earlier.file_hash);
+        if extension.is_some_and(|extension| extension.expected_hash != actual_hash) {
+            return;
+        }
+        let updated = Import {
+            id: import.id,
+            started_at: earlier.map_or(time, |earlier| earlier.started_at),
+            file_hash,
+            record_count: extension.map(|extension| extension.record_count),
+        };
+        if version < FormatVersion::V5 {
+            imports.retain(|other| other.id != import.id);
+            imports.push_back(updated);
+            imports.drain(..imports.len().saturating_sub(MAX_IMPORT_COUNT_IN_V4));
+        } else if let Some(index) = index {
+            imports[index] = updated;
+        } else if imports.len() < MAX_IMPORT_COUNT
+            || imports.pop_front_if(|oldest| oldest.started_at < retention_start).is_some()
+        {
+            imports.push_back(updated);
+        }
     }
 }
 
@@ -50,24 +80,54 @@ impl ShardState {
 mod tests {
     use super::*;
 
-    #[test]
-    fn an_import_expires_although_its_first_record_was_not_saved() {
+    fn create_state() -> ShardState {
         let mut state = ShardState::default();
-        let import = ImportRef { app: Default::default(), key: "key".into(), id: 1 };
-        state.record_import(&import, None);
-        assert!(!state.get_import_status(&import).is_expired);
-        (state.time, state.key_expiry) = (Timestamp(2), Timestamp(1));
-        state.record_import(&import, None);
-        assert!(state.get_import_status(&import).is_expired);
+        state.activate_version(FormatVersion::V5);
+        state
     }
 
-    /// A known issue.
+    /// The hash of the import's records equals their number.
+    fn extend_import(
+        state: &mut ShardState,
+        id: u64,
+        expected_hash: Option<u64>,
+        record_count: u64,
+    ) -> ImportStatus {
+        let import = ImportRef { app: Default::default(), key: "key".into(), id };
+        let extension = ImportExtension { expected_hash, record_count };
+        state.record_import(&import, Some(record_count), Some(extension));
+        state.get_import_status(&import)
+    }
+
     #[test]
-    #[should_panic(expected = "the first import is forgotten")]
+    fn an_import_expires_with_the_keys_of_its_first_run() {
+        let mut state = create_state();
+        assert!(!extend_import(&mut state, 1, None, 1).is_expired);
+        (state.time, state.key_expiry) = (Timestamp(2), Timestamp(1));
+        assert!(extend_import(&mut state, 1, Some(1), 2).is_expired);
+    }
+
+    #[test]
+    fn extends_only_the_expected_records() {
+        let mut state = create_state();
+        for (expected_hash, record_count, result) in
+            [(Some(1), 2, None), (None, 2, Some(2)), (None, 3, Some(2)), (Some(2), 4, Some(4))]
+        {
+            let status = extend_import(&mut state, 1, expected_hash, record_count);
+            assert_eq!((status.file_hash, status.record_count), (result, result));
+        }
+    }
+
+    #[test]
     fn remembers_an_import_after_many_later_ones() {
-        let mut state = ShardState::default();
-        let build_import = |id| ImportRef { app: Default::default(), key: "key".into(), id };
-        (0..=MAX_IMPORT_COUNT as u64).for_each(|id| state.record_import(&build_import(id), None));
-        assert!(state.find_import(&build_import(0)).is_some(), "the first import is forgotten");
+        let (mut state, count) = (create_state(), MAX_IMPORT_COUNT as u64);
+        for id in 0..=count {
+            assert_eq!(extend_import(&mut state, id, None, 1).file_hash.is_some(), id < count);
+        }
+        (state.time, state.key_expiry) = (Timestamp(2), Timestamp(1));
+        assert_eq!(extend_import(&mut state, count, None, 1).file_hash, None);
+        assert_eq!(extend_import(&mut state, 0, None, 2).file_hash, Some(1));
+        state.horizon_start = Timestamp(1);
+        assert_eq!(extend_import(&mut state, count, None, 1).file_hash, Some(1));
     }
 }

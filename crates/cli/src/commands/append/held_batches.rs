@@ -13,7 +13,7 @@ use tempfile::SpooledTempFile;
 
 use super::source::Batch;
 
-/// Concatenated files can have any distance between their saved records, so more moves to a file.
+/// An earlier run can have read any number of unsaved records, so more moves to a file.
 const MAX_MEMORY_BYTES: usize = 128 << 20;
 const FILE_ERROR: &str = "cannot keep the waiting records in a temporary file; set TMPDIR to a \
                           directory with room for them, or pass --file";

@@ -5,6 +5,7 @@
 
 pub(super) mod fields;
 mod held_batches;
+mod import;
 mod interrupt;
 mod key_range;
 mod prefix;
@@ -63,7 +64,7 @@ pub struct Arguments {
     /// Take the idempotency key from this field of each JSON record
     #[arg(long, value_name = "FIELD", group = "idempotency", requires = "workload")]
     idempotency_field: Option<String>,
-    /// Give the Nth record of each workload the idempotency key PREFIX:N, so that the command can be repeated
+    /// Give the Nth record of each workload the idempotency key PREFIX:N, so that the command can be repeated. Each input needs its own PREFIX
     #[arg(long, value_name = "PREFIX", group = "idempotency", value_parser = clap::builder::NonEmptyStringValueParser::new())]
     idempotency_prefix: Option<String>,
     /// Print each record's outputs or rejection, and wait up to this long for them [default: 30s]
@@ -92,7 +93,7 @@ struct Summary {
 
 pub async fn run_command(arguments: Arguments) -> anyhow::Result<()> {
     let output = arguments.printer.output;
-    // A concurrent run with other lines shifts the numbers, and only a conflict reveals it.
+    // A concurrent run with another token's key prefix has its own import, and can shift the numbers.
     let has_prefix = arguments.idempotency_prefix.is_some();
     let client = arguments
         .cluster

@@ -10,6 +10,7 @@ use super::{
     Arguments,
     fields::{check_key_whitespace, select_fields},
     held_batches::HeldBatches,
+    import::ImportName,
     key_range::KeyRange,
     prefix::{PrefixKeys, SkippedRecords},
     wait::check_permission,
@@ -80,9 +81,11 @@ impl RecordSource {
             Some(data) => RecordReader::from_argument("--data", data),
             None => RecordReader::open(arguments.file.as_deref(), arguments.format)?,
         };
-        let prefix = arguments.idempotency_prefix.clone();
-        let prefix_keys = prefix
-            .map(|prefix| PrefixKeys::new(client.clone(), app, prefix, arguments.wait.is_none()));
+        let prefix_keys = arguments.idempotency_prefix.clone().map(|prefix| {
+            let name = ImportName { app, prefix, has_workload: arguments.key.is_some() };
+            let is_pipe = reader.get_size_bytes().is_none();
+            PrefixKeys::new(client.clone(), name, is_pipe, arguments.wait.is_none())
+        });
         let parser = RecordParser { arguments, app, decoder: LineDecoder::default(), prefix_keys };
         let mut source = Self { reader, parser };
         if source.get_size_bytes().is_some() {
@@ -111,14 +114,7 @@ impl RecordSource {
         }
         key_range.check_permission(client, self.parser.app)?;
         self.reader.rewind_file()?;
-        let Some(keys) = &mut self.parser.prefix_keys else { return Ok(()) };
-        let is_renumbered = keys.check_numbering(true)?;
-        if !is_renumbered {
-            keys.begin_file(self.parser.arguments.key.is_none())?;
-        }
-        keys.restart_numbering(!is_renumbered);
-        drop(progress);
-        if is_renumbered { self.check_file(client) } else { Ok(()) }
+        self.parser.prefix_keys.as_mut().map_or(Ok(()), PrefixKeys::finish_file_check)
     }
 
     pub(super) fn get_size_bytes(&self) -> Option<u64> {
@@ -183,7 +179,7 @@ impl RecordSource {
                     if held_batches.is_empty() {
                         print_note(&format!(
                             "The records from line {line} on wait until the input has repeated all that earlier runs \
-                             saved with this --idempotency-prefix."
+                             with this --idempotency-prefix have read."
                         ));
                     }
                     held_batches.push_batch(batch).with_context(describe_outcome)?;
@@ -205,26 +201,15 @@ impl RecordSource {
     }
 
     /// Checks `batch`, and removes its saved records. Returns an error message while a pipe has yet to
-    /// repeat a saved record.
+    /// repeat the records of an earlier run.
     fn check_prefix_keys(
         &mut self,
         client: &Client,
         batch: &mut Batch,
     ) -> anyhow::Result<Option<String>> {
-        let is_pipe = self.get_size_bytes().is_none();
         let Some(keys) = &mut self.parser.prefix_keys else { return Ok(None) };
-        keys.check_numbering(false)?;
+        let message = keys.store_new_records()?;
         batch.remove_saved_records(client, keys.take_found_records())?;
-        if !is_pipe {
-            return Ok(None);
-        }
-        let message = match self.parser.arguments.key {
-            Some(_) => None,
-            None => keys.find_unrepeated_record()?,
-        };
-        if message.is_none() {
-            keys.begin_pipe()?;
-        }
         Ok(message)
     }
 
@@ -261,12 +246,10 @@ impl RecordParser {
             if key.is_none() {
                 check_key_whitespace(record.key)?;
             }
-            let idempotency_key = match &mut self.prefix_keys {
-                Some(keys) => keys.assign_key(record, line_number),
-                None => Some(record.idempotency_key),
-            };
-            let Some(idempotency_key) = idempotency_key else { return Ok(()) };
-            Ok(consume(&AppendRecord { idempotency_key, ..*record })?)
+            Ok(match &mut self.prefix_keys {
+                Some(keys) => keys.assign_key(record, line_number, consume),
+                None => consume(record),
+            }?)
         };
         if key.is_none() && key_field.is_none() {
             let result = self.decoder.decode_line(self.app, line, |record| Ok(consume(record)));

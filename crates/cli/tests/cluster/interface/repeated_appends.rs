@@ -54,7 +54,7 @@ async fn saves_only_new_records_and_keeps_identical_lines() {
     let reformatted = format!("\u{feff}\r\n{}", format_lines("xa xa yb").replace('\n', "\r\n\r\n"));
     assert_eq!(append_content(&fixture, &reformatted).await.parse_json()["duplicate_count"], 3);
     assert_eq!(fixture.run_command(COMMAND, &reformatted).await.parse_json()["duplicate_count"], 3);
-    assert_eq!(append_file(&fixture, "zc xa xa xa yb yd").await.parse_json()["duplicate_count"], 3);
+    assert_eq!(append_file(&fixture, "xa xa yb zc xa yd").await.parse_json()["duplicate_count"], 3);
     fixture.token = admin_token;
     assert_eq!(read_inputs(&fixture).await, ["aaa", "bd", "c"]);
 }
@@ -76,28 +76,6 @@ async fn saves_nothing_after_an_inserted_removed_or_changed_line() {
     let reply = fixture.run_configured_command(COMMAND, "", |command| command.stdin(file)).await;
     reply.assert_command_failure("nothing is saved: line 200001 differs");
     assert_eq!(read_inputs(&fixture).await, ["abc", "", ""]);
-}
-
-#[tokio::test]
-async fn resumes_a_file_that_version_0_1_0_partly_appended() {
-    let fixture = Fixture::start().await;
-    let records = "xa xa xb xc yd ye zf";
-    append_numbered(&fixture, "x", 5, "aa").await;
-    append_numbered(&fixture, "y", 3, "de").await;
-    for changed in
-        ["xa xn xa xb xc zf", "xa xb xc zf", "xa xa zf", "xa xn xb xc zf", "xa xa xb xc xa zf"]
-    {
-        append_file(&fixture, changed).await.assert_command_failure("nothing is saved");
-    }
-    fixture.run_command(COMMAND, &format_lines(records)).await.assert_command_failure("0.1.0");
-    assert_eq!(read_inputs(&fixture).await, ["aa", "de", ""]);
-    for expected_duplicate_count in [4, 7] {
-        assert_eq!(
-            append_file(&fixture, records).await.parse_json()["duplicate_count"],
-            expected_duplicate_count
-        );
-    }
-    assert_eq!(read_inputs(&fixture).await, ["aabc", "de", "f"]);
 }
 
 #[tokio::test]
@@ -163,63 +141,109 @@ async fn saves_nothing_after_a_changed_workload_key() {
     use_prefix_token(&mut fixture).await;
     let format_keyed_lines = |records| format_lines(records).replace(r#""key":""#, r#""key":"eu-"#);
     append_content(&fixture, &format_keyed_lines("xa yb xc")).await.get_text();
-    for (records, removed_key) in [("xa zb xc", "eu-y"), ("xa yb zc", "eu-x")] {
+    for records in ["xa zb xc", "xa yb zc", "za yb wc", "xa zb"] {
         let reply = append_content(&fixture, &format_keyed_lines(records)).await;
-        reply.assert_command_failure("nothing is saved: the input lacks");
-        reply.assert_command_failure(removed_key);
+        reply.assert_command_failure("nothing is saved: the input does not start with");
     }
     assert_eq!(fixture.get("/v1/apps/echo/workloads/eu-x").await.parse_json()["input_tail"], 2);
     let reply = append_content(&fixture, &format_keyed_lines("xa yb xc zd")).await;
     assert_eq!(reply.parse_json()["offset"], 0);
     let reply = fixture.run_command(COMMAND, &format_keyed_lines("xa wb xc zd")).await;
-    reply.assert_command_failure("nothing from line 1 on is saved: the input lacks");
-    reply.assert_command_failure("eu-y");
+    reply.assert_command_failure("nothing from line 1 on is saved: the input does not start with");
     assert_eq!(fixture.get("/v1/apps/echo/workloads/eu-w").await.parse_json()["input_tail"], 0);
 }
 
-/// A known issue: the second file equals an unrelated one with the same prefix.
 #[tokio::test]
-#[should_panic(expected = "the line is saved in two workloads")]
 async fn saves_nothing_after_every_workload_key_has_changed() {
     let fixture = Fixture::start().await;
-    append_file(&fixture, "xa").await.get_text();
-    append_file(&fixture, "ya").await;
-    assert!(read_inputs(&fixture).await != ["a", "a", ""], "the line is saved in two workloads");
+    // A pipe and a file each record their content.
+    fixture.run_command(COMMAND, &format_lines("xa")).await.get_text();
+    let message = "the input does not start with the 1 records";
+    append_file(&fixture, "ya").await.assert_command_failure(message);
+    fixture.run_command(COMMAND, &format_lines("ya zb")).await.assert_command_failure(message);
+    assert_eq!(read_inputs(&fixture).await, ["a", "", ""]);
+    assert_eq!(append_file(&fixture, "xa xb").await.parse_json()["duplicate_count"], 1);
+    assert_eq!(read_inputs(&fixture).await, ["ab", "", ""]);
 }
 
 #[tokio::test]
-async fn a_pipe_saves_its_new_records_once_it_has_repeated_the_saved_ones() {
-    let fixture = Fixture::start().await;
-    append_file(&fixture, "xa yb").await.get_text();
-    // These are several batches.
-    let content = format_lines("xa") + &format_lines("zc").repeat(100_000) + &format_lines("yb yd");
-    assert_eq!(fixture.run_command(COMMAND, &content).await.parse_json()["duplicate_count"], 2);
-    assert!(read_inputs(&fixture).await == ["a".into(), "bd".into(), "c".repeat(100_000)]);
-}
-
-#[tokio::test]
-async fn continues_an_unchanged_file_whose_prefix_another_has_used() {
-    let fixture = Fixture::start().await;
-    let command = format!("{COMMAND} --file records.jsonl");
-    append_file(&fixture, "yc").await.get_text();
-    // The first wait fails, which stops the run within a few batches.
-    fixture.run_checked("pause echo").await;
-    let record = format!("x{}", "a".repeat(100_000));
-    fixture.write_file("records.jsonl", format_lines(&record).repeat(400));
-    assert_eq!(fixture.run_command(&format!("{command} --wait=1ms"), "").await.status, 1);
-    let summary = fixture.run_command(&command, "").await.parse_json();
-    assert!((1..400).contains(&summary["duplicate_count"].as_u64().unwrap()), "{summary}");
-    assert_eq!(fixture.get("/v1/apps/echo/workloads/x").await.parse_json()["input_tail"], 400);
-}
-
-/// A known issue: the record of `y` looks like a line whose workload key was changed.
-#[tokio::test]
-#[should_panic(expected = "the input lacks the record")]
-async fn continues_a_longer_file_whose_prefix_another_has_used() {
-    let fixture = Fixture::start().await;
-    for records in ["yc", "xa", "xa xb"] {
-        append_file(&fixture, records).await.get_text();
+async fn each_named_workload_and_each_key_prefix_has_its_own_import() {
+    let mut fixture = Fixture::start().await;
+    for key in ["x", "y"] {
+        fixture.run_command(&format!("{COMMAND} {key}"), key).await.get_text();
     }
+    append_file(&fixture, "zz").await.get_text();
+    assert_eq!(read_inputs(&fixture).await, ["x", "y", "z"]);
+    use_prefix_token(&mut fixture).await;
+    let reply = append_content(&fixture, r#"{"key":"eu-1","text":"a"}"#).await;
+    assert_eq!(reply.parse_json()["saved_count"], 1);
+}
+
+#[tokio::test]
+async fn concurrent_pipes_save_each_record_once() {
+    let fixture = Fixture::start().await;
+    let content = format_lines("xa yb").repeat(30_000);
+    let run = || fixture.run_command(COMMAND, &content);
+    let replies = <[Reply; 3]>::from(tokio::join!(run(), run(), run()));
+    assert_eq!(replies.map(|reply| reply.parse_json()["saved_count"].clone()), [60_000; 3]);
+    assert!(read_inputs(&fixture).await == ["a".repeat(30_000), "b".repeat(30_000), String::new()]);
+}
+
+#[tokio::test]
+async fn continues_a_pipe_after_its_invalid_line_is_corrected() {
+    let fixture = Fixture::start().await;
+    let oversized = format!("xa y{} xc", "b".repeat(2 << 20));
+    assert_eq!(fixture.run_command(COMMAND, &format_lines(&oversized)).await.status, 1);
+    let summary = fixture.run_command(COMMAND, &format_lines("xa yb xc")).await.parse_json();
+    assert_eq!(summary["duplicate_count"], 1);
+    assert_eq!(read_inputs(&fixture).await, ["ac", "b", ""]);
+}
+
+/// Runs an import of `xa`, 140 records of 1 MB for `z`, and `yb`, which stops within a few batches.
+/// Returns its content.
+async fn interrupt_large_import(fixture: &Fixture) -> String {
+    let large_lines = format_lines(&format!("z{}", "c".repeat(1_000_000))).repeat(140);
+    let content = format_lines("xa") + &large_lines + &format_lines("yb");
+    fixture.write_file("records.jsonl", &content);
+    fixture.run_checked("pause echo").await;
+    let command = format!("{COMMAND} --file records.jsonl --wait=1ms");
+    assert_eq!(fixture.run_command(&command, "").await.status, 1);
+    content
+}
+
+async fn fetch_input_tails(fixture: &Fixture) -> Vec<u64> {
+    let mut tails = Vec::new();
+    for key in ["w", "x", "y", "z"] {
+        let workload = fixture.get(&format!("/v1/apps/echo/workloads/{key}")).await.parse_json();
+        tails.push(workload["input_tail"].as_u64().unwrap());
+    }
+    tails
+}
+
+#[tokio::test]
+async fn continues_a_longer_file_after_another_has_tried_its_prefix() {
+    let fixture = Fixture::start().await;
+    let content = interrupt_large_import(&fixture).await;
+    append_file(&fixture, "wc").await.assert_command_failure("does not start with the 142 records");
+    let summary = append_content(&fixture, &(content + &format_lines("xd"))).await.parse_json();
+    assert!((1..100).contains(&summary["duplicate_count"].as_u64().unwrap()), "{summary}");
+    assert_eq!(fetch_input_tails(&fixture).await, [0, 2, 1, 140]);
+}
+
+#[tokio::test]
+async fn a_pipe_that_exceeds_its_memory_saves_new_records_only_after_it_has_repeated_the_earlier_run()
+ {
+    let fixture = Fixture::start().await;
+    let content = interrupt_large_import(&fixture).await;
+    let (tails, start) =
+        (fetch_input_tails(&fixture).await, content.strip_suffix(&format_lines("yb")).unwrap());
+    for changed in [start.to_owned(), start.to_owned() + &format_lines("wb")] {
+        let reply = fixture.run_command(COMMAND, &changed).await;
+        assert_eq!((reply.status, &fetch_input_tails(&fixture).await), (1, &tails));
+        assert!(reply.stderr.contains("on is saved: the input does not start"), "{}", reply.stderr);
+    }
+    fixture.run_command(COMMAND, &(content + &format_lines("yd"))).await.get_text();
+    assert_eq!(fetch_input_tails(&fixture).await, [0, 1, 2, 140]);
 }
 
 #[tokio::test]
@@ -282,6 +306,7 @@ async fn saves_nothing_after_all_keys_have_expired() {
     append_file(&fixture, "xa xb").await.assert_command_failure("its keys have expired");
     let reply = fixture.run_command(COMMAND, &format_lines("xa")).await;
     reply.assert_command_failure("its keys have expired");
+    append_file(&fixture, "xn xa").await.assert_command_failure("its keys have expired");
     assert!(read_inputs(&fixture).await[0] == "app", "the second run saved the file again");
 }
 
@@ -322,48 +347,25 @@ async fn saves_nothing_after_the_keys_expire_during_a_pipe() {
 }
 
 #[tokio::test]
-async fn continues_a_pipe_whose_saved_records_are_further_apart_than_it_can_hold() {
-    let fixture = Fixture::start().await;
-    append_file(&fixture, "xa yb").await.get_text();
-    let large_lines = format_lines(&format!("z{}", "c".repeat(1_000_000))).repeat(140);
-    let content = format_lines("xa") + &large_lines + &format_lines("yb");
-    assert_eq!(fixture.run_command(COMMAND, &content).await.parse_json()["duplicate_count"], 2);
-    assert_eq!(fixture.get("/v1/apps/echo/workloads/z").await.parse_json()["input_tail"], 140);
-    let content = format_lines("xa xd") + &large_lines;
-    let reply = fixture.run_command(COMMAND, &content).await;
-    assert_eq!(reply.status, 1);
-    assert!(reply.stderr.contains("on is saved: the input lacks"), "{}", reply.stderr);
-}
-
-#[tokio::test]
-async fn saves_no_changed_workload_key_of_a_pipe_that_exceeds_its_memory() {
-    let fixture = Fixture::start().await;
-    append_file(&fixture, "xa yb").await.get_text();
-    let large_lines = format_lines(&format!("w{}", "c".repeat(1_000_000))).repeat(140);
-    let reply = fixture.run_command(COMMAND, &(format_lines("xa zb") + &large_lines)).await;
-    assert_eq!(read_inputs(&fixture).await, ["a", "b", ""]);
-    assert_eq!(reply.status, 1);
-    assert!(reply.stderr.contains("on is saved: the input lacks"), "{}", reply.stderr);
-}
-
-#[tokio::test]
 async fn saves_nothing_twice_if_the_keys_expire_after_their_lookup() {
     const RECORD_COUNT: usize = 40;
     let fixture = Fixture::start().await;
     let large_lines = format_lines(&format!("w{}", "c".repeat(600_000))).repeat(RECORD_COUNT);
-    append_content(&fixture, &large_lines).await.get_text();
-    // The run waits for the outputs of its first record, and meanwhile sends only a few batches.
+    // The second run waits for the outputs of `x`, and meanwhile reads only a few batches.
     fixture.run_checked("pause echo x").await;
-    fixture.write_file("records.jsonl", format_lines("xa") + &large_lines);
+    let padding = format_lines(&format!("y{}", "a".repeat(600_000))).repeat(2);
+    append_content(&fixture, &(padding + &format_lines("xa") + &large_lines)).await.get_text();
+    let output_path = fixture.write_file("outputs.jsonl", "");
+    let stdout = std::fs::File::create(&output_path).unwrap();
     let expire_and_resume = async {
-        wait_until("the run has passed its check", async || read_inputs(&fixture).await[0] == "a")
-            .await
-            .unwrap();
+        let has_output = async || std::fs::metadata(&output_path).unwrap().len() > 0;
+        wait_until("the run has passed its check", has_output).await.unwrap();
         expire_keys(&fixture, "w").await;
         fixture.run_checked("resume echo x").await;
     };
     let arguments = format!("{COMMAND} --file records.jsonl --wait=5m");
-    let (reply, ()) = tokio::join!(fixture.run_command(&arguments, ""), expire_and_resume);
+    let run = fixture.run_configured_command(&arguments, "", |command| command.stdout(stdout));
+    let (reply, ()) = tokio::join!(run, expire_and_resume);
     let inputs = fixture.run_command("read echo w --inputs", "").await;
     assert_eq!(inputs.get_text().lines().filter(|line| line.len() > 1).count(), RECORD_COUNT);
     assert!(reply.stderr.contains("its keys have expired"), "{}", reply.stderr);

@@ -1,0 +1,189 @@
+//! Ties an `--idempotency-prefix` to one sequence of records, which can only grow.
+//!
+//! The cluster stores the number and the hash of the records that any run may have sent. A run sends
+//! a new record only after it has read the same ones, and has extended them by that record.
+
+use anyhow::{bail, ensure};
+use tailfold_client::{Client, block_on};
+use tailfold_protocol::{
+    AppId, Error,
+    codec::encode_value,
+    import::{ImportExtension, ImportRef, ImportStatus, MAX_IMPORT_COUNT},
+    records::hash_payload,
+};
+
+pub(super) const EXPIRY_MESSAGE: &str = "an earlier run had this --idempotency-prefix, and its keys have expired \
+    (their lifetime counts from the first run); compare the input with `tailfold read --inputs`, and append the \
+    missing lines with another prefix";
+
+/// How the records that this run has read relate to those of the other runs.
+#[derive(Clone, Copy, PartialEq)]
+enum Agreement {
+    /// They start with all records of the other runs.
+    Complete,
+    /// They have yet to reach this hash. `record_count` is unknown before format version 5.
+    Pending { hash: u64, record_count: Option<u64> },
+    /// They have another hash at the end of the other runs' records.
+    Different { record_count: u64 },
+}
+
+pub(super) struct Import {
+    client: Client,
+    reference: ImportRef,
+    /// Release 0.4 named an import by the hash of its first record.
+    reference_v4: ImportRef,
+    prefix: String,
+    record_count: u64,
+    /// Of the prefix and those records.
+    hash: u64,
+    /// The cluster's hash when this run last read it.
+    stored_hash: Option<u64>,
+    agreement: Agreement,
+    /// For a pipe, each `hash` since `stored_hash`. A concurrent run can store one of them.
+    unstored_hashes: Option<Vec<u64>>,
+    /// Whether a record that looks new can be one whose key another run has used, and that has expired.
+    needs_expiry_check: bool,
+}
+
+fn extend_hash(hash: u64, prefix: &str, key: &str, payload_hash: u64) -> u64 {
+    hash_payload(&encode_value(&(hash, prefix, key, payload_hash)))
+}
+
+/// What identifies an import apart from its records.
+pub(super) struct ImportName {
+    pub app: AppId,
+    pub prefix: String,
+    /// Whether the command line names the workload, which then has an import of its own.
+    pub has_workload: bool,
+}
+
+impl Import {
+    /// Reads the import whose first record has `key` and `payload_hash`, and does not add that. Blocks.
+    pub fn fetch(
+        client: &Client,
+        &ImportName { app, ref prefix, has_workload }: &ImportName,
+        (key, payload_hash): (&str, u64),
+        is_pipe: bool,
+    ) -> Result<Self, Error> {
+        // The shortest permitted prefix of `key` is that of the token, so tenants share no import.
+        let mut scope_bytes = if has_workload { key.len() } else { 0 };
+        let (reference, status) = loop {
+            let scope = &key[..scope_bytes];
+            let id = hash_payload(&encode_value(&(prefix, scope, has_workload)));
+            let reference = ImportRef { app, key: scope.into(), id };
+            match block_on(client.find_import(&reference)) {
+                Err(Error::PermissionDenied(_)) if scope_bytes < key.len() => {
+                    scope_bytes = key.ceil_char_boundary(scope_bytes + 1);
+                }
+                result => break (reference, result?),
+            }
+        };
+        let id = extend_hash(0, prefix, key, payload_hash);
+        let reference_v4 = ImportRef { app, key: key.into(), id };
+        let earlier = match status.file_hash {
+            Some(_) => status,
+            None => block_on(client.find_import(&reference_v4))?,
+        };
+        let mut import = Self {
+            client: client.clone(),
+            reference,
+            reference_v4,
+            prefix: prefix.clone(),
+            record_count: 0,
+            hash: 0,
+            stored_hash: status.file_hash,
+            agreement: Agreement::Complete,
+            unstored_hashes: is_pipe.then(Vec::new),
+            needs_expiry_check: earlier.is_expired,
+        };
+        import.expect_records(earlier);
+        Ok(import)
+    }
+
+    fn expect_records(&mut self, status: ImportStatus) {
+        let Some(hash) = status.file_hash else { return };
+        self.needs_expiry_check = true;
+        if !self.unstored_hashes.as_ref().is_some_and(|hashes| hashes.contains(&hash)) {
+            self.agreement = Agreement::Pending { hash, record_count: status.record_count };
+            self.update_agreement();
+        }
+    }
+
+    fn update_agreement(&mut self) {
+        let Agreement::Pending { hash, record_count } = self.agreement else { return };
+        if hash == self.hash {
+            self.agreement = Agreement::Complete;
+        } else if let Some(record_count) = record_count.filter(|count| *count <= self.record_count)
+        {
+            self.agreement = Agreement::Different { record_count };
+        }
+    }
+
+    pub fn add_record(&mut self, key: &str, payload_hash: u64) {
+        self.hash = extend_hash(self.hash, &self.prefix, key, payload_hash);
+        self.record_count += 1;
+        if let (Agreement::Complete, Some(hashes)) = (self.agreement, &mut self.unstored_hashes) {
+            hashes.push(self.hash);
+        }
+        self.update_agreement();
+    }
+
+    /// Call if lookups have found every record that this run has read and not stored.
+    pub fn confirm_saved_records(&mut self) {
+        self.needs_expiry_check &= self.agreement != Agreement::Complete;
+    }
+
+    /// Stores the records so far, after the lookups of their keys. Returns false if they must wait,
+    /// because the input has yet to repeat those of another run. Blocks.
+    pub fn store_records(&mut self) -> anyhow::Result<bool> {
+        loop {
+            if self.needs_expiry_check {
+                for reference in [&self.reference, &self.reference_v4] {
+                    ensure!(
+                        !block_on(self.client.find_import(reference))?.is_expired,
+                        EXPIRY_MESSAGE
+                    );
+                }
+            }
+            match self.agreement {
+                Agreement::Complete => {}
+                Agreement::Pending { .. } => return Ok(false),
+                Agreement::Different { .. } => bail!(self.describe_difference()),
+            }
+            if self.stored_hash == Some(self.hash) {
+                self.needs_expiry_check = false;
+                self.unstored_hashes.iter_mut().for_each(Vec::clear);
+                return Ok(true);
+            }
+            let extension = ImportExtension {
+                expected_hash: self.stored_hash,
+                record_count: self.record_count,
+            };
+            let status =
+                block_on(self.client.extend_import(&self.reference, self.hash, extension))?;
+            ensure!(
+                status.file_hash.is_some(),
+                "the application has started {MAX_IMPORT_COUNT} imports in one shard within the audit horizon, which \
+                 is the limit; pass --idempotency-field or --idempotency-key instead of --idempotency-prefix"
+            );
+            (self.stored_hash, self.needs_expiry_check) = (status.file_hash, false);
+            if self.stored_hash != Some(self.hash) {
+                self.expect_records(status);
+            }
+        }
+    }
+
+    /// Returns the error for an input that differs from the other runs' records, or ends before them.
+    pub fn describe_difference(&self) -> String {
+        let records = match self.agreement {
+            Agreement::Pending { record_count: Some(count), .. }
+            | Agreement::Different { record_count: count } => format!("{count} records"),
+            _ => "records".into(),
+        };
+        format!(
+            "the input does not start with the {records} that an earlier run with this --idempotency-prefix has read: \
+             a line was inserted, removed or moved, a workload key was changed, or this is another input; restore the \
+             earlier lines and put new ones at the end, or use another --idempotency-prefix for an unrelated input"
+        )
+    }
+}
