@@ -5,6 +5,7 @@
 //! cover every variant and field. Edit them only to follow a renamed field or variant in the JSON.
 
 mod fuzz;
+mod generator;
 mod samples;
 mod v1;
 mod v2;

@@ -18,7 +18,7 @@ use tailfold_protocol::{
 };
 use tailfold_shard_state::{Command, LoggedStep, ShardState, Workload};
 
-use crate::{Sample, encode_in, retain_fields};
+use crate::{Sample, encode_in, generator::SampleWriter, parse_samples, retain_fields};
 
 /// Returns the encoding and the JSON of the value that `bytes` encode.
 fn recode_sample<'a, T: Serialize + Deserialize<'a>>(
@@ -33,33 +33,66 @@ fn recode_sample<'a, T: Serialize + Deserialize<'a>>(
     Ok((encode_in(version, &value), serde_json::to_value(&value).unwrap_or_default()))
 }
 
+/// Defines the functions that depend on the sampled types.
+macro_rules! define_sampled_types {
+    ($($name:literal => $type:ty,)*) => {
+        fn recode_named_sample(
+            version: FormatVersion,
+            name: &str,
+            bytes: &[u8],
+        ) -> Result<(Vec<u8>, Value), codec::DecodeError> {
+            match name {
+                $($name => recode_sample::<$type>(version, bytes),)*
+                _ => panic!("unknown type {name}"),
+            }
+        }
+
+        fn generate_samples() -> String {
+            let mut writer = SampleWriter::default();
+            $(writer.add_samples::<$type>($name);)*
+            writer.text
+        }
+    };
+}
+
+define_sampled_types! {
+    "Error" => Error,
+    "Deployment" => Deployment,
+    "Message" => Message,
+    "FeedItem" => FeedItem<'_>,
+    "Step" => Step<'_>,
+    "StepOutput" => StepOutput<'_>,
+    "SnapshotRecord" => SnapshotRecord,
+    "AppendRecord" => AppendRecord<'_>,
+    "KeyQuery" => KeyQuery<'_>,
+    "InputRecord" => InputRecord<'_>,
+    "OutputRecord" => OutputRecord<'_>,
+    "KeyedOutput" => KeyedOutput<'_>,
+    "GuestMessage" => GuestMessage<'_>,
+    "Effect" => Effect<'_>,
+    "InputCause" => InputCause<'_>,
+    "Command" => Command,
+    "LoggedStep" => LoggedStep<'_>,
+    "ShardState" => ShardState,
+    "Workload" => Workload,
+    "MetadataState" => ReplicatedState,
+    "HardState" => HardState,
+    "Mark" => Mark,
+}
+
+/// Keeps the samples if `TAILFOLD_NEW_SAMPLES` names a file.
+#[test]
+fn generated_samples_keep_their_values_and_their_bytes() {
+    let text = generate_samples().leak();
+    if let Some(path) = std::env::var_os("TAILFOLD_NEW_SAMPLES") {
+        std::fs::write(path, &text).unwrap();
+    }
+    check_samples(FormatVersion::LATEST, parse_samples(text));
+}
+
 pub fn check_samples(version: FormatVersion, samples: impl Iterator<Item = Sample>) {
     for (name, bytes, expected) in samples {
-        let result = match name {
-            "Error" => recode_sample::<Error>(version, &bytes),
-            "Deployment" => recode_sample::<Deployment>(version, &bytes),
-            "Message" => recode_sample::<Message>(version, &bytes),
-            "FeedItem" => recode_sample::<FeedItem<'_>>(version, &bytes),
-            "Step" => recode_sample::<Step<'_>>(version, &bytes),
-            "StepOutput" => recode_sample::<StepOutput<'_>>(version, &bytes),
-            "SnapshotRecord" => recode_sample::<SnapshotRecord>(version, &bytes),
-            "AppendRecord" => recode_sample::<AppendRecord<'_>>(version, &bytes),
-            "KeyQuery" => recode_sample::<KeyQuery<'_>>(version, &bytes),
-            "InputRecord" => recode_sample::<InputRecord<'_>>(version, &bytes),
-            "OutputRecord" => recode_sample::<OutputRecord<'_>>(version, &bytes),
-            "KeyedOutput" => recode_sample::<KeyedOutput<'_>>(version, &bytes),
-            "GuestMessage" => recode_sample::<GuestMessage<'_>>(version, &bytes),
-            "Effect" => recode_sample::<Effect<'_>>(version, &bytes),
-            "InputCause" => recode_sample::<InputCause<'_>>(version, &bytes),
-            "Command" => recode_sample::<Command>(version, &bytes),
-            "LoggedStep" => recode_sample::<LoggedStep<'_>>(version, &bytes),
-            "ShardState" => recode_sample::<ShardState>(version, &bytes),
-            "Workload" => recode_sample::<Workload>(version, &bytes),
-            "MetadataState" => recode_sample::<ReplicatedState>(version, &bytes),
-            "HardState" => recode_sample::<HardState>(version, &bytes),
-            "Mark" => recode_sample::<Mark>(version, &bytes),
-            _ => panic!("unknown type {name}"),
-        };
+        let result = recode_named_sample(version, name, &bytes);
         let (encoding, mut actual) =
             result.unwrap_or_else(|error| panic!("{name} {expected}: {error}"));
         retain_fields(&mut actual, &expected);
