@@ -27,7 +27,7 @@ const REGISTRATION_FILE: &str = "registration.json";
 /// The address at which a copy of this log node was last found running.
 const COPY_FILE: &str = "running-copy.json";
 /// Bounds the delay of a start by log nodes that neither answer nor refuse a connection.
-const MAP_PROBE_TIMEOUT: Duration = Duration::from_secs(1);
+pub const MAP_PROBE_TIMEOUT: Duration = Duration::from_secs(1);
 const RETRY_INTERVAL: Duration = Duration::from_secs(5);
 const PROBE_TIMEOUT: Duration = Duration::from_secs(2);
 

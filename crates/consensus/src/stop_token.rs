@@ -18,7 +18,7 @@ use serde::{Deserialize, Serialize};
 use tailfold_protocol::{
     NodeId,
     replication::{GroupMessage, RestartMessage},
-    version::{FormatVersion, since_v3},
+    version::since_v3,
 };
 
 use crate::{RaftNode, Timeouts, node::Role};
@@ -32,8 +32,6 @@ pub struct StopConditions {
     pub will_lose_mark: bool,
     /// Whether the peers that have not recorded the token count as failed.
     pub have_peers_timed_out: bool,
-    /// Version 2 stores one holder.
-    pub active_version: FormatVersion,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -136,13 +134,12 @@ impl RaftNode {
     /// A token replaces the mark, so the next start depends on its holders. That is a gain only if the
     /// mark will be lost, or if the replica could not regain its vote should it be lost.
     pub fn advance_stop(&mut self, conditions: StopConditions) -> bool {
-        let StopConditions { will_lose_mark, have_peers_timed_out, active_version } = conditions;
+        let StopConditions { will_lose_mark, have_peers_timed_out } = conditions;
         let voter_count = self.get_membership().voters.len();
         let needs_token = self.is_voter()
             && ((will_lose_mark && voter_count > 1)
                 || (voter_count > 2 && !self.can_regain_vote()));
-        let is_redundant =
-            active_version >= FormatVersion::V3 && voter_count > REDUNDANT_HOLDER_COUNT;
+        let is_redundant = voter_count > REDUNDANT_HOLDER_COUNT;
         let holder_count = if is_redundant { REDUNDANT_HOLDER_COUNT } else { 1 };
         if needs_token && will_lose_mark {
             self.issue_stop_token(holder_count);

@@ -327,7 +327,7 @@ mod tests {
 
     #[test]
     fn an_agent_of_each_live_version_acknowledges_exactly_what_was_sent() {
-        for version in [FormatVersion::V2, FormatVersion::V3, FormatVersion::LATEST] {
+        for version in [FormatVersion::OLDEST_LIVE, FormatVersion::LATEST] {
             let (mut channel, mut agent_bytes) = (Channel::default(), 0);
             let (workload, next_input_offset) = (WorkloadIndex(1), InputOffset(1));
             let item = FeedItem::StepCommitted { workload, next_input_offset, timer_count: 0 };

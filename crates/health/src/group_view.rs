@@ -15,8 +15,6 @@ pub trait PeerView {
     /// Returns whether the link to `node` has closed or has exceeded its timeout.
     fn is_silent(&self, node: NodeId) -> bool;
 
-    /// Returns whether the health of the peer `node` includes `is_wal_out_of_space`.
-    fn reports_wal_space(&self, node: NodeId) -> bool;
     fn get_monitor(&self) -> &Monitor;
 }
 
@@ -57,10 +55,6 @@ impl GroupView<'_> {
 
     /// Returns whether `node` responds, and could commit steps.
     pub(crate) fn has_wal_space(&self, node: NodeId) -> bool {
-        // The WAL of an earlier release can be blocked whenever its disk is full.
-        if !self.peers.reports_wal_space(node) {
-            return self.is_usable(node);
-        }
         self.peers
             .get_health(node)
             .is_some_and(|health| !health.is_stopping && !health.is_wal_out_of_space)

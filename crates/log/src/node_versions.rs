@@ -5,8 +5,8 @@
 //! all have one, the metadata group's leader activates the version. From then on every lane refuses
 //! nodes of an older version, but not clients.
 //!
-//! Lanes also refuse older nodes while version 1 is active. The group's majority then runs this
-//! release, so its leader activates version 2 at once.
+//! While a version below [`FormatVersion::OLDEST_LIVE`] is active, lanes refuse every older release.
+//! The group's majority then runs this release, so its leader activates that version at once.
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -18,7 +18,7 @@ use tailfold_protocol::{
     cluster::ClusterMap,
     machine::Network,
     metadata::Change,
-    version::{FormatVersion, VERSION_1_ADVICE, VersionStatus},
+    version::{FormatVersion, UPGRADE_ADVICE, VersionStatus},
 };
 
 const PROBE_INTERVAL: Duration = Duration::from_millis(500);
@@ -80,8 +80,8 @@ impl NodeVersions {
     }
 
     /// Returns the connections to close because their nodes lack the active version. A gateway's
-    /// stays open, so that it can pass the cause of the refusal to its callers. In version 1 all do,
-    /// because a peer's map can show that `map` is out of date.
+    /// stays open, so that it can pass the cause of the refusal to its callers. Below the oldest live
+    /// version all do, because a peer's map can show that `map` is out of date.
     pub fn take_refused_connections(
         &mut self,
         now: MonotonicTime,
@@ -99,7 +99,7 @@ impl NodeVersions {
                     .inspect(|refusal| tracing::error!("{refusal}"));
             }
         }
-        if map.active_version == FormatVersion::V1 {
+        if map.active_version < FormatVersion::OLDEST_LIVE {
             return Vec::new();
         }
         let closed = self.outdated_connections.extract_if(.., |_, (node, version)| {
@@ -161,16 +161,16 @@ impl NodeVersions {
 
 /// Returns whether a node whose connection has `wire_version` is refused.
 fn is_refused(map: &ClusterMap, wire_version: FormatVersion) -> bool {
-    match map.active_version {
-        FormatVersion::V1 => wire_version < FormatVersion::LATEST,
-        active_version => wire_version < active_version,
-    }
+    let is_live = map.active_version >= FormatVersion::OLDEST_LIVE;
+    wire_version < if is_live { map.active_version } else { FormatVersion::LATEST }
 }
 
 /// Returns why `node`, whose connection has `wire_version`, is refused, if it is.
 fn describe_refusal(map: &ClusterMap, node: NodeId, wire_version: FormatVersion) -> Option<String> {
     is_refused(map, wire_version).then(|| match map.active_version {
-        FormatVersion::V1 => format!("{node} is refused while {VERSION_1_ADVICE}"),
+        version if version < FormatVersion::OLDEST_LIVE => {
+            format!("{node} is refused while format version {version} is active: {UPGRADE_ADVICE}")
+        }
         version => format!(
             "{node} is refused because its release lacks format version {version}, which is active; upgrade it"
         ),

@@ -45,7 +45,8 @@ impl Metadata {
         }
         if !(is_overridden || map.get_rank() > metadata.map.get_rank())
             || self.has_unapplied_recovery
-            || map.active_version < FormatVersion::OLDEST_LIVE
+            // Version 1 has no such command, and its activation of a later one comes first.
+            || map.active_version == FormatVersion::V1
         {
             return false;
         }

@@ -237,8 +237,8 @@ impl ClusterMap {
         }
     }
 
-    /// Makes the cluster that is restored to `restored_time` start in `phase`. That needs
-    /// format version 3, which every node of a new cluster supports.
+    /// Makes the cluster that is restored to `restored_time` start in `phase`. The map of
+    /// an older backup could not hold that.
     pub fn start_restore_pause(&mut self, restored_time: Timestamp, phase: RestorePhase) {
         self.active_version = self.active_version.max(FormatVersion::V3);
         self.restore_pause = Some(RestorePause { restored_time, phase });

@@ -9,10 +9,6 @@ use crate::{
     version::FormatVersion,
 };
 
-/// Starts the cause of the [`Error::Unavailable`] that stands for [`Error::ArchiveUnavailable`] in
-/// format version 2.
-const ARCHIVE_UNAVAILABLE_PREFIX: &str = "the archive is unavailable: ";
-
 /// The refusal of one request. An error other than `OutcomeUnknown` means that this transmission
 /// had no effect; an earlier transmission of the same request may have had one.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
@@ -90,7 +86,7 @@ pub enum Error {
     #[error("the workload is paused at input offset {offset}: {reason}")]
     WorkloadPaused { offset: InputOffset, reason: String },
     /// Only the reads that need the archive fail, so a caller can do without them instead of waiting.
-    #[error("unavailable: {ARCHIVE_UNAVAILABLE_PREFIX}{0}")]
+    #[error("unavailable: the archive is unavailable: {0}")]
     ArchiveUnavailable(String),
 }
 
@@ -111,15 +107,7 @@ impl Serialize for Error {
 
 impl<'a> Deserialize<'a> for Error {
     fn deserialize<D: Deserializer<'a>>(deserializer: D) -> Result<Self, D::Error> {
-        Ok(match Self::deserialize(deserializer)? {
-            Self::Unavailable(ref cause)
-                if Scope::get_current().version < FormatVersion::V3
-                    && let Some(reason) = cause.strip_prefix(ARCHIVE_UNAVAILABLE_PREFIX) =>
-            {
-                Self::ArchiveUnavailable(reason.to_owned())
-            }
-            error => error,
-        })
+        Self::deserialize(deserializer)
     }
 }
 
@@ -128,12 +116,7 @@ impl Error {
     /// `Unavailable` or `Overloaded` if a client retries the error and in `InvalidRequest` if not.
     fn find_substitute(&self, version: FormatVersion) -> Option<Self> {
         match self {
-            Self::ArchiveUnavailable(reason) if version < FormatVersion::V3 => {
-                Some(Self::Unavailable(format!("{ARCHIVE_UNAVAILABLE_PREFIX}{reason}")))
-            }
-            Self::VersionNotActive { required, .. }
-                if *required > version.max(FormatVersion::V2) =>
-            {
+            Self::VersionNotActive { required, .. } if *required > version => {
                 Some(Self::InvalidRequest(self.to_string()))
             }
             Self::NotLeader { .. }
@@ -194,24 +177,5 @@ impl Error {
 impl From<DecodeError> for Error {
     fn from(error: DecodeError) -> Self {
         Self::InvalidRequest(error.to_string())
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-    use crate::codec::{decode_value_in, encode_into_in};
-
-    #[test]
-    fn an_archive_error_keeps_its_type_through_every_version() {
-        let expected = Error::ArchiveUnavailable("object=a: refused".into());
-        for version in FormatVersion::SUPPORTED {
-            let mut bytes = Vec::new();
-            encode_into_in(version, &expected, &mut bytes).unwrap();
-            assert_eq!(decode_value_in(version, &bytes), Ok(expected.clone()));
-            let is_substituted =
-                matches!(decode_value_in(FormatVersion::V3, &bytes), Ok(Error::Unavailable(_)));
-            assert_eq!(is_substituted, version < FormatVersion::V3);
-        }
     }
 }

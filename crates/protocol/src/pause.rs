@@ -6,7 +6,7 @@ use serde::{Deserialize, Serialize, Serializer};
 
 use crate::{
     DeploymentId, DirectiveId, Error, InputOffset, Timestamp, codec::scope::Scope, effect::TimerId,
-    fault::FaultKind, version::FormatVersion,
+    fault::FaultKind,
 };
 
 /// Counts the changes to how a workload's unprocessed inputs are to be folded. It is part of a
@@ -18,7 +18,6 @@ pub struct Revision(pub u32);
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Pause {
     pub offset: InputOffset,
-    #[serde(serialize_with = "serialize_cause")]
     pub cause: PauseCause,
     /// The deployment that governed the input at `offset` when the workload paused.
     pub deployment: DeploymentId,
@@ -39,22 +38,6 @@ impl Pause {
     pub fn build_error(&self) -> Error {
         Error::WorkloadPaused { offset: self.offset, reason: self.cause.to_string() }
     }
-}
-
-/// A version 2 peer receives the text of a cause that it lacks as that of a trap.
-fn serialize_cause<S: Serializer>(cause: &PauseCause, serializer: S) -> Result<S::Ok, S::Error> {
-    let scope = Scope::get_current();
-    if matches!(
-        cause,
-        PauseCause::StateChange { .. } | PauseCause::Restore | PauseCause::MessageLoop
-    ) && scope.version < FormatVersion::V3
-        && !scope.is_lossless
-    {
-        let (kind, reason) = (FaultKind::Trap, cause.to_string());
-        return PauseCause::Fault { kind, reason, migration_failure: None, timer_id: None }
-            .serialize(serializer);
-    }
-    cause.serialize(serializer)
 }
 
 /// A newer deployment ends a pause of any cause but `Operator` and `Restore`.

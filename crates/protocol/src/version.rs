@@ -21,9 +21,10 @@ use crate::{
     codec::{DecodeError, scope::Scope},
 };
 
-/// Why a node of this release refuses to run beside older ones, and what resolves it.
-pub const VERSION_1_ADVICE: &str = "format version 1 is active; complete the upgrade to release 0.2 \
-                                    first, or stop every node and start all with this release";
+/// The steps that resolve a node's refusal to run beside older ones.
+pub const UPGRADE_ADVICE: &str = "a rolling upgrade needs release 0.4 with format version 4 active; \
+                                  complete that upgrade first, or stop every node and start all \
+                                  with this release";
 
 /// A version of the wire protocol and of the stored formats. The default is the version of data
 /// that states none.
@@ -47,7 +48,7 @@ impl FormatVersion {
     /// The version of new clusters, and of every encoding that stays in memory.
     pub const LATEST: Self = Self::V5;
     /// The oldest version of a connection and of a new entry. Older data only opens and replays.
-    pub const OLDEST_LIVE: Self = Self::V2;
+    pub const OLDEST_LIVE: Self = Self::V4;
     /// The versions that this release reads and writes, oldest first.
     pub const SUPPORTED: [Self; 5] = [Self::V1, Self::V2, Self::V3, Self::V4, Self::V5];
 

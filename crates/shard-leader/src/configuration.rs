@@ -101,9 +101,7 @@ impl ConfigurationSync {
         }
         self.record_progress(context);
         self.replicate_directory(context, state, proposals);
-        if state.active_version >= FormatVersion::V3 {
-            self.replicate_slowdown(context, state, proposals);
-        }
+        self.replicate_slowdown(context, state, proposals);
         let known_version = state.retention_map_version.max(self.proposed_retention_version);
         // A report follows a command from a map after the recovery, whose version is at least that time.
         // The commit of that command shows that this leader is current and has no update in flight.

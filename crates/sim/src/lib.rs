@@ -18,6 +18,7 @@ mod faults;
 mod guest;
 mod health;
 mod kafka;
+mod old_deployments;
 mod pauses;
 mod payments;
 mod profile;
@@ -73,9 +74,6 @@ pub fn run_variant(seed: u64, variant: Variant) -> Result<RunSummary, Violation>
     if variant == Variant::Releases {
         let count = profile.fault_kinds.len();
         profile.fault_kinds.resize(2 * count, faults::FaultKind::OperatorActions);
-    }
-    if variant == Variant::UnorderedTimers {
-        profile.active_version = tailfold_protocol::version::FormatVersion::V2;
     }
     if variant.has_restores() {
         profile.round_count = 3;

@@ -13,7 +13,6 @@ use tailfold_protocol::{
     agent::Spread,
     cluster::{ClusterMap, NodeInfo, Retention},
     placement::assign_initial_placements,
-    version::FormatVersion,
 };
 use tailfold_storage::{StoreConfig, wal::WalConfig};
 
@@ -23,15 +22,11 @@ use crate::{
     world::{DATA_DIRECTORY, ProcessConfig, Scheduler},
 };
 
-/// A node that never starts, which prevents the activation of the latest version.
-pub const OUTDATED_NODE: NodeId = NodeId::new(Role::Gateway, 200);
-
 /// Holds about 15 entries, so that a lagging follower usually needs a checkpoint.
 pub const SHORT_LOG_TAIL_BYTES: u64 = 2 << 10;
 
 #[derive(Clone, Debug)]
 pub struct Profile {
-    pub active_version: FormatVersion,
     pub log_node_count: u32,
     pub replica_count: u8,
     pub shard_count: u32,
@@ -67,7 +62,6 @@ impl Profile {
         fault_kinds.retain(|_| scheduler.random.random_bool(enable_probability));
         fault_kinds.push(scheduler.draw_item(FaultKind::ALL));
         Self {
-            active_version: FormatVersion::LATEST,
             log_node_count,
             replica_count,
             shard_count,
@@ -128,10 +122,6 @@ impl Profile {
         let agents = (0..self.agent_count).map(|index| NodeId::new(Role::Agent, index));
         let mut map = ClusterMap::new(self.lane_count, self.replica_count, self.get_retention());
         map.nodes = log_nodes.chain(agents).map(|node| (node, describe_node(node))).collect();
-        map.active_version = self.active_version;
-        if self.active_version < FormatVersion::LATEST {
-            map.nodes.insert(OUTDATED_NODE, describe_node(OUTDATED_NODE));
-        }
         assign_initial_placements(&mut map, self.shard_count);
         map
     }

@@ -17,7 +17,7 @@ use crate::{
     check::{Recording, Violation, ensure, fail},
     faults::FaultSchedule,
     kafka::KafkaClients,
-    profile::{OUTDATED_NODE, Profile},
+    profile::Profile,
     traffic::Traffic,
     world::{Scheduler, World},
 };
@@ -47,7 +47,8 @@ impl Simulation {
         let is_upgrade = profile.variant.has_upgrade();
         config.agent.defect_for_tests = profile.variant.get_agent_defect();
         if is_upgrade {
-            std::sync::Arc::make_mut(&mut config.initial_map).active_version = FormatVersion::V2;
+            std::sync::Arc::make_mut(&mut config.initial_map).active_version =
+                FormatVersion::OLDEST_LIVE;
         }
         if profile.variant.has_restores() {
             crate::restore::configure_backup(&mut config, Default::default(), &mut scheduler);
@@ -62,7 +63,7 @@ impl Simulation {
         let mut world = World::new(scheduler, config);
         world.network.outdated_nodes.extend(nodes.iter().filter(|_| is_upgrade));
         world.network.max_latency = profile.max_network_latency;
-        for node in nodes.into_iter().filter(|node| *node != OUTDATED_NODE).chain([OBSERVER]) {
+        for node in nodes.into_iter().chain([OBSERVER]) {
             world.start_process(node)?;
         }
         let history = Recording::new(profile.workload_count, profile.get_retention().audit_horizon);

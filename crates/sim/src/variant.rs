@@ -20,7 +20,7 @@ use crate::{
 pub enum Variant {
     #[default]
     Plain,
-    /// The cluster starts in format version 2, and each node uses wire version 2 until it restarts
+    /// The cluster starts in the previous format version, which each node uses on the wire until it restarts
     Upgrade,
     /// A second application moves money with messages and timers
     Transfers,
@@ -42,9 +42,9 @@ pub enum Variant {
     Kafka,
     /// Half of the faults are an operator's releases, and the first module has a field to lose
     Releases,
-    /// Both `upgrade` and `transfers`
+    /// Both `upgrade` and `transfers`, whose first deployment has the rules of format version 2
     UpgradedTransfers,
-    /// Transfers in format version 2, checked against the order of timers that version 3 promises
+    /// Transfers under the rules of version 2, checked against the order of timers that version 3 promises
     UnorderedTimers,
     /// Payments expire or are captured, receivers reject messages, and an operator redrives them
     Payments,

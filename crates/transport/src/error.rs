@@ -2,7 +2,7 @@
 
 use std::{io, path::PathBuf};
 
-use tailfold_protocol::{LaneId, NodeId};
+use tailfold_protocol::{LaneId, NodeId, version::UPGRADE_ADVICE};
 
 use crate::frame::FrameError;
 
@@ -46,11 +46,13 @@ pub(crate) enum ConnectionError {
     #[error("{0} timed out")]
     Timeout(&'static str),
     #[error("TLS failed: {0}")]
-    Tls(#[from] rustls::Error),
+    Tls(rustls::Error),
     #[error("the certificate names no node of cluster {0}")]
     ForeignCertificate(String),
-    #[error("{0} runs release 0.1, which this release cannot talk to; upgrade it to 0.2 first")]
+    #[error("{0} runs release 0.1: {UPGRADE_ADVICE}")]
     UnsupportedRelease(NodeId),
+    #[error("the peer's release has no wire version in common with this one: {UPGRADE_ADVICE}")]
+    NoCommonVersion,
     #[error(transparent)]
     Frame(#[from] FrameError),
     #[error("the peer asked for lane {lane}, but lane_count={lane_count}")]
@@ -65,6 +67,18 @@ impl ConnectionError {
     /// Returns whether the cause is a misconfigured or faulty peer, which an operator must see.
     pub(crate) fn is_refusal(&self) -> bool {
         !matches!(self, Self::Closed | Self::Io(_) | Self::Resolution { .. } | Self::Timeout(_))
+    }
+}
+
+impl From<rustls::Error> for ConnectionError {
+    fn from(error: rustls::Error) -> Self {
+        match error {
+            rustls::Error::NoApplicationProtocol
+            | rustls::Error::AlertReceived(rustls::AlertDescription::NoApplicationProtocol) => {
+                Self::NoCommonVersion
+            }
+            error => Self::Tls(error),
+        }
     }
 }
 

@@ -2,7 +2,7 @@
 //! read and write.
 //!
 //! ALPN negotiates the wire version: both ends list `tailfold/N` for each version that they support,
-//! and the server selects the highest common one. Release 0.1 lists none, and is refused.
+//! and the server selects the highest common one. Releases before 0.4 have none in common.
 
 use rustls::{
     client::UnbufferedClientConnection,

@@ -10,7 +10,7 @@ use tailfold_protocol::{
 use super::{InstanceState, Slot, WakeCondition};
 use crate::scope::Scope;
 
-/// A shard ignores the notice until format version 2 is active.
+/// A notice is lost with its connection or its leader.
 const INVALID_MODULE_NOTICE_INTERVAL: Duration = Duration::from_secs(1);
 
 impl Slot {

@@ -10,9 +10,7 @@ use serde::Serialize;
 use serde_json::json;
 use tailfold_client::{Client, ClusterStatus};
 use tailfold_cluster::{ClusterDirectory, NodeSpec};
-use tailfold_protocol::{
-    NodeId, Role, cluster::NodeInfo, metadata::Change, version::FormatVersion,
-};
+use tailfold_protocol::{NodeId, Role, cluster::NodeInfo, metadata::Change};
 
 use super::{
     init::finish_creation,
@@ -159,12 +157,7 @@ async fn add_nodes(
                 );
             }
             let info = NodeInfo { address: address.clone(), zone, is_draining: false };
-            let change = if map.active_version >= FormatVersion::V4 {
-                Change::AddNode { node, info }
-            } else {
-                Change::RegisterNode { node, info }
-            };
-            map = client.apply_change(change, None).await?;
+            map = client.apply_change(Change::AddNode { node, info }, None).await?;
             if map.nodes.get(&node).is_some_and(|info| info.address == *address) {
                 break spec;
             }

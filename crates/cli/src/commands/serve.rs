@@ -4,16 +4,16 @@ use std::path::PathBuf;
 
 use anyhow::{Context, bail, ensure};
 use tailfold_client::{Client, ClientConfig, block_on};
-use tailfold_protocol::{
-    Role,
-    version::{FormatVersion, VERSION_1_ADVICE},
-};
+use tailfold_protocol::Role;
 use tailfold_storage::fs::FAULT_FILE_VARIABLE;
 use tailfold_transport::{
     CLOCK_OFFSET_VARIABLE, NodeConfig, credentials::permits_fault_injection, files,
 };
 
-use crate::registration::{probe_cluster_map, restart_process, start_registration};
+use crate::{
+    live_version::{check_log_peers, wait_for_live_version},
+    registration::start_registration,
+};
 
 #[derive(clap::Args)]
 pub struct Arguments {
@@ -35,6 +35,9 @@ pub fn run_command(role: Role, arguments: Arguments) -> anyhow::Result<()> {
         arguments.config.display(),
         role.as_str()
     );
+    if role == Role::Log {
+        check_log_peers(&config)?;
+    }
     start_registration(&config)?;
     run_node(config)
 }
@@ -53,32 +56,6 @@ fn check_fault_injection(config: &NodeConfig) -> anyhow::Result<()> {
             "{name} injects faults, which only a cluster from `tailfold dev` or `tailfold bench` \
              accepts; remove it"
         );
-    }
-    Ok(())
-}
-
-/// Keeps a node out of a cluster that can still contain nodes of release 0.1.
-fn wait_for_live_version(config: &NodeConfig) -> anyhow::Result<()> {
-    if config.load_cluster_map()?.active_version >= FormatVersion::OLDEST_LIVE {
-        return Ok(());
-    }
-    let client = Client::start(ClientConfig::from_node(config)?)?;
-    // Log nodes connect to an agent, which need not reach any of those in its file.
-    if config.id.role == Role::Agent && probe_cluster_map(&client).is_none() {
-        std::thread::spawn(move || {
-            if block_on(client.wait_for_cluster_map(0)).active_version < FormatVersion::OLDEST_LIVE
-            {
-                restart_process();
-            }
-        });
-        return Ok(());
-    }
-    let mut known_version = 0;
-    while let map = block_on(client.wait_for_cluster_map(known_version))
-        && map.active_version < FormatVersion::OLDEST_LIVE
-    {
-        tracing::error!("{} does not join while {VERSION_1_ADVICE}", config.id);
-        known_version = map.version;
     }
     Ok(())
 }

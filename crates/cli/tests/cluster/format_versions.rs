@@ -1,6 +1,10 @@
 //! The activation of a format version. `scripts/check-upgrade.py` adds nodes of the old release.
 
-use std::path::Path;
+use std::{
+    io::{Read, Write},
+    net::TcpListener,
+    path::Path,
+};
 
 use serde_json::json;
 use tailfold_cluster::{LocalCluster, LocalOptions};
@@ -43,4 +47,44 @@ async fn activation_waits_for_every_node_and_names_it() -> anyhow::Result<()> {
     let expected = "activated format version 5, which all 7 nodes support";
     assert_eq!(records.iter().filter(|record| record.description == expected).count(), 1);
     Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_log_node_beside_release_0_3_writes_nothing_and_starts_after_a_full_stop()
+-> anyhow::Result<()> {
+    /// The TLS alert `no_application_protocol`, with which releases 0.2 and 0.3 answer this one.
+    const ALERT: [u8; 7] = [21, 3, 3, 0, 2, 2, 120];
+    let _permit = acquire_cluster_permit().await;
+    let directory = tempfile::tempdir()?;
+    let mut options = LocalOptions::new(BINARY);
+    (options.settings.shard_count, options.settings.format_version) = (2, FormatVersion::V3);
+    let mut cluster = LocalCluster::open(directory.path(), options)?;
+    let [new_node, old_node] = [0, 1].map(|index| NodeId::new(Role::Log, index));
+    let listener = TcpListener::bind(&cluster.get_config(old_node)?.listen_address)?;
+    listener.set_nonblocking(true)?;
+    let node_directory = cluster.get_config(new_node)?.directory.clone();
+    let list_paths = || {
+        let entries = walkdir::WalkDir::new(&node_directory).sort_by_file_name().into_iter();
+        Vec::from_iter(entries.map(|entry| entry.unwrap().into_path()))
+    };
+    let paths = list_paths();
+    let mut command = tokio::process::Command::new(BINARY);
+    command.args(["log", "--config"]).arg(&node_directory).kill_on_drop(true);
+    let mut process = command.stderr(std::process::Stdio::piped()).spawn()?;
+    let mut streams = Vec::new();
+    wait_until("the new node exits", async || {
+        while let Ok((mut stream, _)) = listener.accept() {
+            drop(stream.read_exact(&mut [0]).and_then(|()| stream.write_all(&ALERT)));
+            streams.push(stream);
+        }
+        process.try_wait().unwrap().is_some()
+    })
+    .await?;
+    let error = String::from_utf8(process.wait_with_output().await?.stderr)?;
+    assert!(error.contains("log-1 runs an older release") && error.contains("stop every node"));
+    assert_eq!(list_paths(), paths);
+
+    drop((listener, streams));
+    cluster.start_nodes()?;
+    wait_for_version(directory.path(), 5, &[]).await
 }

@@ -7,19 +7,13 @@ use tailfold_consensus::{Output, RaftNode, StopConditions, Tick};
 use tailfold_protocol::{
     LogIndex, NodeId, Term,
     replication::{EntryKind, GroupMessage, LogPosition, ReplicaId},
-    version::FormatVersion,
 };
 
 use crate::host::{Disk, Host, get_node_id};
 
 /// Issues a token as before a planned reboot, with the peers that have recorded it so far.
 pub fn issue_stop_token(raft: &mut RaftNode) {
-    let (will_lose_mark, active_version) = (true, FormatVersion::LATEST);
-    raft.advance_stop(StopConditions {
-        will_lose_mark,
-        have_peers_timed_out: true,
-        active_version,
-    });
+    raft.advance_stop(StopConditions { will_lose_mark: true, have_peers_timed_out: true });
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]

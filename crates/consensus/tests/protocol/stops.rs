@@ -6,7 +6,6 @@
 
 use stateright::{Checker, Model, Property};
 use tailfold_consensus::StopConditions;
-use tailfold_protocol::version::FormatVersion;
 
 use crate::{
     checks::explore_states,
@@ -47,7 +46,6 @@ enum Action {
 struct StopModel {
     /// The first stopping nodes know that they will lose their marks.
     announced_count: usize,
-    active_version: FormatVersion,
 }
 
 impl StopModel {
@@ -56,8 +54,8 @@ impl StopModel {
     }
 
     fn advance_stop(&self, state: &mut State, node: usize, have_peers_timed_out: bool) {
-        let (will_lose_mark, active_version) = (self.is_announced(node), self.active_version);
-        let conditions = StopConditions { will_lose_mark, have_peers_timed_out, active_version };
+        let will_lose_mark = self.is_announced(node);
+        let conditions = StopConditions { will_lose_mark, have_peers_timed_out };
         let mut has_stopped = false;
         // The second call follows the token's write.
         for _ in 0..2 {
@@ -163,14 +161,7 @@ impl Model for StopModel {
 #[test]
 fn five_replicas_resume_after_two_clean_stops_beside_a_frozen_node() {
     for announced_count in 0..=2 {
-        let model = StopModel { announced_count, active_version: FormatVersion::LATEST };
+        let model = StopModel { announced_count };
         explore_states(model).assert_properties();
     }
-}
-
-#[test]
-fn a_token_with_one_holder_waits_for_that_holder() {
-    let checker =
-        explore_states(StopModel { announced_count: 2, active_version: FormatVersion::V2 });
-    checker.assert_any_discovery("the group resumes without the frozen node");
 }

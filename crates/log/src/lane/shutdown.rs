@@ -48,7 +48,6 @@ impl Lane {
                 let conditions = StopConditions {
                     will_lose_mark: will_lose_marks,
                     have_peers_timed_out: now >= started_at + PEER_TIMEOUT,
-                    active_version: self.state.info.map.active_version,
                 };
                 let mut is_complete = true;
                 for replica in self.replicas.values_mut() {

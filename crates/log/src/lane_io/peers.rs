@@ -19,7 +19,6 @@ use tailfold_protocol::{
     machine::Network,
     message::Message,
     replication::{GroupMessage, LinkProbe, NodeHealth, RaftBody, ReplicationMessage},
-    version::FormatVersion,
 };
 
 use crate::node::{ClockSample, ClockSamples, SharedClockSamples};
@@ -39,8 +38,6 @@ struct Peer {
     last_batch_connection: Option<ConnectionId>,
     outbox: Vec<(GroupId, GroupMessage)>,
     health: Option<(NodeHealth, MonotonicTime)>,
-    /// The wire version in which `health` arrived.
-    health_version: FormatVersion,
     sent_map_version: u64,
     /// The tick until which this node needs the link.
     needed_until: u64,
@@ -190,7 +187,6 @@ impl Peers {
             peer.received_bytes = network.get_received_bytes(connection);
         }
         peer.health = Some((health, now));
-        peer.health_version = network.get_wire_version(connection);
         self.monitor.record_frame(now, node, &health, probe.filter(|_| !is_adopted));
         peer.is_needed_by_peer = is_link_needed;
         is_adopted
@@ -313,10 +309,6 @@ impl PeerView for Peers {
             || self.peers.get(&node).is_some_and(|peer| peer.link.is_none())
     }
 
-    fn reports_wal_space(&self, node: NodeId) -> bool {
-        self.peers.get(&node).is_some_and(|peer| peer.health_version >= FormatVersion::V4)
-    }
-
     fn get_monitor(&self) -> &Monitor {
         &self.monitor
     }
@@ -344,6 +336,8 @@ fn count_batch_messages(messages: &[(GroupId, GroupMessage)]) -> usize {
 
 #[cfg(test)]
 mod tests {
+    use tailfold_protocol::version::FormatVersion;
+
     use tailfold_protocol::{Role, machine::Target};
 
     use super::*;

@@ -9,7 +9,7 @@ mod generator;
 mod samples;
 mod v1;
 mod v2;
-mod v3;
+mod v3_and_v4;
 
 use serde::Serialize;
 use serde_json::Value;

@@ -1,17 +1,10 @@
-//! Version 2, which also must receive nothing that it lacks.
+//! Version 2.
 
 use serde::{Deserialize, Serialize};
 use tailfold_protocol::{
-    Error, GroupId, RequestId, Role,
-    cluster::ClusterMap,
     codec,
-    message::{Message, Request, UnsupportedMessage},
-    metadata::{Change, MetadataRequest},
     step::Step,
-    version::{
-        FormatVersion::{V2, V3, V5},
-        since_v3,
-    },
+    version::{FormatVersion::V2, since_v3},
 };
 
 use crate::{Sample, encode_in, parse_samples, samples::check_samples};
@@ -64,41 +57,4 @@ fn version_2_omits_a_new_field_and_refuses_a_new_variant() {
     assert_eq!(encode_in(V2, &(LogKind::Inputs, LogKind::Outputs)), [0, 1]);
     let error = codec::encode_into_in(V2, &LogKind::Added, &mut Vec::new()).unwrap_err();
     assert_eq!(error.to_string(), "LogKind::Added");
-}
-
-#[test]
-fn a_peer_learns_of_no_version_that_it_cannot_decode() {
-    let map = ClusterMap::new(1, 3, Default::default());
-    let received: ClusterMap = codec::decode_value_in(V2, &encode_in(V2, &map)).unwrap();
-    assert_eq!(received.active_version, V2);
-    assert_eq!(codec::decode_stored(&codec::encode_stored(&map)), Ok(map));
-
-    let error = V2.require(V3, "the feature").unwrap_err();
-    let received = codec::decode_value_in(V2, &encode_in(V2, &error));
-    assert_eq!(received, Ok(Error::InvalidRequest(error.to_string())));
-}
-
-#[test]
-fn a_client_directory_states_no_version_that_release_0_2_cannot_read() {
-    let map = ClusterMap::new(1, 3, Default::default());
-    let get_version = |role| {
-        serde_json::to_value(map.clone_for_directory(role)).unwrap()["active_version"].take()
-    };
-    assert_eq!([Role::Client, Role::Gateway].map(get_version), [2, 5]);
-}
-
-#[test]
-fn a_new_request_is_refused_without_being_sent() {
-    let change = Change::ActivateVersion { version: V3, map_version: 1 };
-    let request = Request::Metadata(MetadataRequest::Change {
-        change_id: 1,
-        actor: None,
-        change: Box::new(change),
-        expected: None,
-    });
-    let (id, mut bytes) = (RequestId(7), Vec::new());
-    let result =
-        Message::Request { id, group: GroupId::METADATA, request }.encode_for_peer(V2, &mut bytes);
-    let error = V2.require(V5, "a value of format version 3").unwrap_err();
-    assert_eq!((result, bytes.len()), (Err(UnsupportedMessage::Request { id, error }), 0));
 }

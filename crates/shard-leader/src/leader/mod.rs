@@ -9,7 +9,7 @@ use tailfold_dispatch::{DispatchConfig, Dispatcher, ShardAccess};
 use tailfold_flow_control::Isolation;
 use tailfold_protocol::{
     AppId, ConnectionId, Error, MonotonicTime, Term, agent::AgentMessage, message::Message,
-    shard::ShardResponse, time::select_earliest, version::FormatVersion,
+    shard::ShardResponse, time::select_earliest,
 };
 use tailfold_service::{Context, Requester, Session};
 use tailfold_shard_state::{Command, MAX_UNCONFIRMED_INTERVAL, ShardState, WorkloadLimit};
@@ -353,18 +353,14 @@ impl Leader {
     fn replicate_workload_limit(&mut self, context: &Context<'_>, state: &ShardState) {
         let apps = (0..state.deployments.len() as u32).map(AppId);
         let full_apps = Vec::from_iter(apps.filter(|app| !self.isolation.tables.has_credit(*app)));
-        let is_v3 = state.active_version >= FormatVersion::V3;
-        // Version 2 refuses the applications with the most workloads, which timers must not cause.
-        let largest_count = state.workloads.get_largest_application_count();
-        let is_full = (full_apps.iter())
-            .any(|app| is_v3 || state.workloads.count_workloads(*app) == largest_count);
         let limit = WorkloadLimit {
             quota: self.isolation.config.max_workloads_per_application,
             shard_count: context.cluster_map.shards.len().max(1) as u64,
-            full_node: is_full.then_some(context.node),
-            full_apps: is_v3.then_some(full_apps),
-            max_kafka_producer_count: is_v3
-                .then_some(self.isolation.config.max_kafka_producers_per_application),
+            full_node: (!full_apps.is_empty()).then_some(context.node),
+            full_apps: Some(full_apps),
+            max_kafka_producer_count: Some(
+                self.isolation.config.max_kafka_producers_per_application,
+            ),
         };
         if !state.deployments.is_empty() && self.proposed_workload_limit.as_ref() != Some(&limit) {
             self.proposed_workload_limit = Some(limit.clone());

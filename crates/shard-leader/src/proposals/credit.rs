@@ -14,7 +14,7 @@ use tailfold_dispatch::{Backlog, Dispatcher};
 use tailfold_flow_control::{Isolation, Tenant, WorkClass};
 use tailfold_protocol::{
     AppId, InputOffset, MonotonicTime, WorkloadIndex, effect::Effect, pause::Revision,
-    relay::ReceiverLoad, step::Step, timer::FoldPoint, version::FormatVersion, wait::Blocker,
+    relay::ReceiverLoad, step::Step, timer::FoldPoint, wait::Blocker,
 };
 use tailfold_shard_state::{OutboundChannel, ShardState};
 
@@ -174,9 +174,9 @@ impl Credit<'_> {
         };
         let is_loop = multiplies_messages && step.channels.iter().flatten().any(closes_loop);
         let is_backlogged = receiver.is_some_and(|state| state < ReceiverState::Looping);
-        if is_loop && state.active_version >= FormatVersion::V3 {
+        if is_loop {
             StepAdmission::PauseLoop
-        } else if is_loop || (is_backlogged && (multiplies_messages || message_count == 0)) {
+        } else if is_backlogged && (multiplies_messages || message_count == 0) {
             StepAdmission::Hold(Blocker::Receiver)
         } else if !step.channels.is_empty() && self.is_outbox_full(step.app) {
             StepAdmission::Hold(Blocker::Outbox)

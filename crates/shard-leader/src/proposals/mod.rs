@@ -343,8 +343,7 @@ impl Proposals {
         write_version_marker(self.version, &mut entry);
         encode_into(&time, &mut entry);
         let entry_time = self.speculative_inputs.get_entry_time();
-        let is_unconfirmed = self.version >= FormatVersion::V4
-            && !context.consensus.is_time_confirmed(context.now, entry_time);
+        let is_unconfirmed = !context.consensus.is_time_confirmed(context.now, entry_time);
         let marker = is_unconfirmed.then_some(Command::MarkTimeUnconfirmed);
         for mut command in marker.into_iter().chain(commands) {
             // A time that this shard has already passed would change the answers for past states.

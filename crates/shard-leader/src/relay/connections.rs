@@ -2,9 +2,7 @@
 
 use std::{collections::BTreeMap, time::Duration};
 
-use tailfold_protocol::{
-    ConnectionId, GroupId, LaneId, MonotonicTime, NodeId, version::FormatVersion,
-};
+use tailfold_protocol::{ConnectionId, GroupId, LaneId, MonotonicTime, NodeId};
 use tailfold_service::Context;
 
 /// After a replica was unreachable, any replica of its shard may forward deliveries for this long.
@@ -70,9 +68,8 @@ impl LeaderConnections {
 
     /// Returns whether a follower of `shard` should forward a delivery instead of naming its leader.
     pub fn needs_forwarding(&self, context: &Context<'_>, shard: GroupId) -> bool {
-        context.cluster_map.active_version >= FormatVersion::V4
-            && (self.unreachable_at.get(&shard))
-                .is_some_and(|time| context.now.monotonic < *time + FORWARDING_DURATION)
+        (self.unreachable_at.get(&shard))
+            .is_some_and(|time| context.now.monotonic < *time + FORWARDING_DURATION)
     }
 
     /// Returns whether `connection` is one of these.

@@ -26,7 +26,6 @@ use tailfold_protocol::{
     relay::MessageId,
     shard::{ShardRequest, ShardResponse},
     time::select_earliest,
-    version::FormatVersion,
 };
 use tailfold_service::Context;
 use tailfold_shard_state::{Command, Destination, OutboundChannel, ShardState};
@@ -177,8 +176,8 @@ impl Relay {
                     placement.replicas.iter().any(|node| nodes.contains(node))
                 });
             if map.recoveries.get(&key.target) != previous.get(&key.target)
-                || (map.active_version >= FormatVersion::V4
-                    && (is_check_due || has_disconnected_replica))
+                || is_check_due
+                || has_disconnected_replica
             {
                 self.rewound_channels.insert(key, now);
                 self.next_scan_at = Some(now);
@@ -232,8 +231,7 @@ impl Relay {
                 progress.is_in_flight = true;
                 self.last_request_id = self.last_request_id + 1;
                 report_lost_messages(context, state, key, progress.delivered_id);
-                let is_probe = !progress.is_leader_known
-                    && context.cluster_map.active_version >= FormatVersion::V4;
+                let is_probe = !progress.is_leader_known;
                 let size_bytes = if is_probe { SMALL_DELIVERY_BYTES } else { share_bytes };
                 let mut delivery =
                     state.build_delivery((context.group, key), progress.delivered_id, size_bytes);
@@ -361,9 +359,7 @@ impl Relay {
             }
             self.receipts.insert(attempt.channel, receipt.last_id);
             self.receipt_time = self.receipt_time.max(receipt.shard_time);
-        } else if receipt.last_id < progress.delivered_id
-            && context.cluster_map.active_version >= FormatVersion::V4
-        {
+        } else if receipt.last_id < progress.delivered_id {
             let group = context.group;
             tracing::warn!(%group, %target, "repeating the messages that a rewound shard has lost");
             progress.delivered_id = receipt.last_id;

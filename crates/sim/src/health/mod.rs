@@ -10,7 +10,6 @@ use tailfold_protocol::{
     backup::BackupRequest,
     message::{Request, Response},
     shard::{ShardRequest, ShardResponse, WorkloadQuery},
-    version::FormatVersion,
     wait::WaitKind,
 };
 use tailfold_status::{ClusterReport, Observations};
@@ -127,8 +126,9 @@ impl Simulation {
             Response::Backup(status) => Ok(status.map(|status| (group, *status))),
             other => panic!("expected a backup's status, received {other:?}"),
         }));
-        let backup = (map.active_version.require(FormatVersion::V2, "the backup"))
-            .and(backups.into_iter().collect::<Result<Option<_>, Error>>())
+        let backup = backups
+            .into_iter()
+            .collect::<Result<Option<_>, Error>>()
             .map(|groups| groups.map(|groups| ClusterBackup { groups }));
         let log_nodes = BTreeMap::from_iter(log_nodes.into_iter().map(|node| {
             let lanes = Vec::from_iter(lanes.clone().map(|_| match take_result()? {
@@ -179,10 +179,6 @@ impl Simulation {
 
     /// Requires that the check fails if an input or an append has waited for too long.
     pub fn verify_health(&mut self) -> Result<(), Violation> {
-        // Before format version 3, the cluster knows only the waits of workloads without progress.
-        if self.world.config.initial_map.active_version < FormatVersion::V3 {
-            return Ok(());
-        }
         let observations = self.fetch_observations()?;
         let (time, report) = (observations.time, ClusterReport::new(observations));
         let waits = self.list_known_waits()?;

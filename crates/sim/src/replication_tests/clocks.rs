@@ -4,7 +4,6 @@ use tailfold_protocol::{
     cluster::GroupPlacement,
     message::{Request, Response},
     shard::{ShardRequest, ShardResponse},
-    version::FormatVersion,
 };
 
 use super::{Change, SECOND, SHARD, run_scenario, start_simulation};
@@ -182,7 +181,7 @@ fn a_shard_that_boots_with_one_late_clock_beside_a_dead_node_stamps_the_true_tim
 
 #[test]
 fn wrong_clocks_that_set_the_time_after_a_boot_expire_no_history() {
-    let mut simulation = start_simulation(0, 7, 3, FormatVersion::LATEST).unwrap();
+    let mut simulation = start_simulation(0, 7, 3).unwrap();
     simulation.require_progress().unwrap();
     simulation.require_convergence().unwrap();
     let replicas = simulation.world.config.initial_map.shards[0].replicas.clone();

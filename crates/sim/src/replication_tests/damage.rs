@@ -183,7 +183,7 @@ fn a_new_learner_takes_no_damaged_file_while_a_follower_has_it_intact() {
 
 /// Drains the shard's only replica. With `has_damage`, one bit of its newest segment is flipped.
 fn require_drain_of_sole_replica(has_damage: bool) -> Result<(), Violation> {
-    let mut simulation = start_simulation(0, 2, 1, FormatVersion::LATEST)?;
+    let mut simulation = start_simulation(0, 2, 1)?;
     simulation.require_progress()?;
     simulation.disable_log_tails(&simulation.list_log_nodes())?;
     let drained = simulation.world.config.initial_map.shards[0].replicas[0];

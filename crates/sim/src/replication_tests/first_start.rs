@@ -17,7 +17,6 @@ fn count_led_groups(seed: u64, delay: Duration) -> usize {
         replica_count: 5,
         shard_count: 6,
         lane_count: 2,
-        active_version: FormatVersion::LATEST,
         max_network_latency: Duration::from_millis(1),
         ..Profile::generate(&mut scheduler)
     };

@@ -128,35 +128,6 @@ fn a_leader_without_a_free_byte_hands_over_to_a_follower_below_the_minimum_of_sp
     run_scenario(3, 3, require_outputs_after_handover);
 }
 
-/// Known issue: an earlier release does not report whether its WAL has space.
-#[test]
-#[should_panic(expected = "saved inputs have no outputs")]
-fn a_leader_without_a_free_byte_hands_over_to_an_earlier_release_below_the_minimum_of_space() {
-    run_scenario_in(FormatVersion::V2, 3, 3, |simulation, nodes| {
-        simulation.world.network.outdated_nodes.extend(nodes);
-        require_outputs_after_handover(simulation, nodes)
-    });
-}
-
-#[test]
-fn a_leader_does_not_hand_over_to_an_earlier_release_without_a_free_byte() {
-    run_scenario_in(FormatVersion::V2, 3, 3, |simulation, nodes| {
-        // Only the wire version changes, so no node learns the state of another's WAL.
-        simulation.world.network.outdated_nodes.extend(nodes);
-        restart_with_minimum_above_capacity(simulation, nodes)?;
-        limit_disk_capacities(simulation, nodes)?;
-        let leader = simulation.get_leader();
-        let term = simulation.fetch_term(leader)?;
-        nodes.iter().for_each(|node| fill_disk(simulation, *node));
-        commit_time_entries(simulation)?;
-        assert_eq!(simulation.fetch_term(leader)?, term, "{leader} has handed over");
-        for node in nodes {
-            simulation.world.get_host(*node).disk.set_capacity_bytes(None);
-        }
-        simulation.require_convergence()
-    });
-}
-
 const CAPACITY_BYTES: u64 = 1 << 30;
 
 fn restart_with_minimum_above_capacity(
@@ -164,10 +135,7 @@ fn restart_with_minimum_above_capacity(
     nodes: &[NodeId],
 ) -> Result<(), Violation> {
     simulation.world.config.replication.min_available_bytes = 2 * CAPACITY_BYTES;
-    // A kill upgrades the node in the simulator.
-    let outdated_nodes = simulation.world.network.outdated_nodes.clone();
     nodes.iter().for_each(|node| simulation.world.kill_process(*node));
-    simulation.world.network.outdated_nodes = outdated_nodes;
     nodes.iter().try_for_each(|node| simulation.start_node(*node))?;
     simulation.measure_append_latency(6 * SECOND)?;
     simulation.require_convergence()
@@ -238,7 +206,7 @@ fn the_backup_leaves_the_reserve_of_a_full_disk_to_elections() {
 
 fn require_read_after_idle_period(has_archive: bool) -> Result<(), Violation> {
     let mut simulation = (0..)
-        .map(|seed| start_simulation(seed, 3, 3, FormatVersion::LATEST).unwrap())
+        .map(|seed| start_simulation(seed, 3, 3).unwrap())
         .find(|simulation| simulation.world.config.archive.is_some() == has_archive)
         .unwrap();
     simulation.require_progress()?;

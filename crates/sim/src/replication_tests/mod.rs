@@ -31,7 +31,6 @@ use tailfold_protocol::{
     message::{Request, Response},
     metadata::Change,
     replication::{EntryKind, LaneStatus, LogEntry, Membership, RaftBody, ReplicaStatus},
-    version::FormatVersion,
 };
 
 use crate::{
@@ -52,13 +51,11 @@ fn start_simulation(
     seed: u64,
     log_node_count: u32,
     replica_count: u8,
-    active_version: FormatVersion,
 ) -> Result<Simulation, Violation> {
     let mut scheduler = Scheduler::new(seed);
     let profile = Profile {
         log_node_count,
         replica_count,
-        active_version,
         shard_count: 1,
         lane_count: 1,
         short_audit_horizon: None,
@@ -76,19 +73,9 @@ fn run_scenario(
     replica_count: u8,
     scenario: impl Fn(&mut Simulation, &[NodeId]) -> Result<(), Violation>,
 ) {
-    run_scenario_in(FormatVersion::LATEST, log_node_count, replica_count, scenario);
-}
-
-fn run_scenario_in(
-    active_version: FormatVersion,
-    log_node_count: u32,
-    replica_count: u8,
-    scenario: impl Fn(&mut Simulation, &[NodeId]) -> Result<(), Violation>,
-) {
     for seed in 0..SEED_COUNT {
         let run_seed = || {
-            let mut simulation =
-                start_simulation(seed, log_node_count, replica_count, active_version)?;
+            let mut simulation = start_simulation(seed, log_node_count, replica_count)?;
             simulation.require_progress()?;
             simulation.require_convergence()?;
             simulation.measure_append_latency(6 * SECOND)?;

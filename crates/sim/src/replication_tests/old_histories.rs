@@ -47,7 +47,7 @@ impl Simulation {
 fn run_on_one_node(scenario: impl Fn(&mut Simulation) -> Result<(), Violation>) {
     for seed in 0..SEED_COUNT {
         let run_seed = || {
-            let mut simulation = start_simulation(seed, 1, 3, FormatVersion::LATEST)?;
+            let mut simulation = start_simulation(seed, 1, 3)?;
             simulation.require_progress()?;
             scenario(&mut simulation)?;
             simulation.require_progress()?;
@@ -184,27 +184,6 @@ fn an_image_of_an_overrides_survivor_does_not_lead_once_the_group_has_regrown() 
         assert_eq!(simulation.fetch_status(survivor)?.unwrap().leader, None);
         simulation.heal_network();
         simulation.require_convergence()
-    });
-}
-
-/// A known issue: version 3 cannot store whether the group has regrown since its override.
-#[test]
-#[should_panic(expected = "the survivor waits for the lost nodes")]
-fn an_overrides_survivor_leads_after_a_reboot_before_version_4() {
-    run_scenario_in(FormatVersion::V3, 3, 3, |simulation, nodes| {
-        let (survivor, peers) = (nodes[0], &nodes[1..]);
-        simulation.run_for(SECOND)?;
-        peers.iter().for_each(|node| simulation.world.kill_process(*node));
-        simulation.run_for(10 * SECOND)?;
-        simulation.send_to_all_replicas(survivor, Request::ForceSoleVoter)?;
-        simulation.measure_append_latency(5 * SECOND)?;
-        simulation.world.cut_power(survivor);
-        simulation.start_node(survivor)?;
-        simulation.run_for(15 * SECOND)?;
-        simulation.append_one_input(15 * SECOND)?;
-        let leader = simulation.fetch_status(survivor)?.unwrap().leader;
-        assert!(leader.is_some(), "the survivor waits for the lost nodes");
-        Ok(())
     });
 }
 

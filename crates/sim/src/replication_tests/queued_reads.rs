@@ -14,7 +14,7 @@ use crate::simulation::OBSERVER;
 #[test]
 fn a_read_that_a_trim_overtakes_is_refused_instead_of_returning_no_outputs() {
     const READ_COUNT: usize = 4_000;
-    let mut simulation = start_simulation(0, 1, 1, FormatVersion::LATEST).unwrap();
+    let mut simulation = start_simulation(0, 1, 1).unwrap();
     let node = simulation.list_log_nodes()[0];
     simulation.append_one_input(MAX_STALL).unwrap();
     simulation.disable_log_tails(&[node]).unwrap();

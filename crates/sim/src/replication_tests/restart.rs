@@ -437,7 +437,7 @@ fn return_to_earlier_host(hold_after: Duration) {
 #[test]
 fn a_new_application_needs_no_metadata_group_after_a_power_loss() -> Result<(), Violation> {
     (0..SEED_COUNT).try_for_each(|seed| {
-        let mut simulation = start_simulation(seed, 6, 3, FormatVersion::LATEST)?;
+        let mut simulation = start_simulation(seed, 6, 3)?;
         assert_eq!(simulation.append_one_input(MAX_STALL)?, AppendState::Acknowledged);
         simulation.list_log_nodes().into_iter().for_each(|node| simulation.world.cut_power(node));
         let nodes = simulation.world.config.initial_map.shards[0].replicas.clone();

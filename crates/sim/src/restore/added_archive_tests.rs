@@ -1,6 +1,6 @@
 //! An archive that a running cluster receives through restarts without a handover.
 
-use tailfold_protocol::{Role, backup::BackupRequest, version::FormatVersion};
+use tailfold_protocol::{Role, backup::BackupRequest};
 
 use crate::{
     profile::Profile,
@@ -11,7 +11,6 @@ use crate::{
 fn start_without_archive(seed: u64) -> Option<Simulation> {
     let mut scheduler = Scheduler::new(seed);
     let profile = Profile {
-        active_version: FormatVersion::LATEST,
         log_node_count: 3,
         replica_count: 3,
         shard_count: 3,

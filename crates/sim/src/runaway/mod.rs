@@ -101,10 +101,6 @@ fn start_scenario(
 ) -> Result<Scenario, Violation> {
     let mut scheduler = Scheduler::new(seed);
     let mut profile = Profile {
-        active_version: match load {
-            Load::PendingTimers => FormatVersion::V2,
-            _ => FormatVersion::LATEST,
-        },
         log_node_count: 3,
         replica_count: 3,
         short_audit_horizon: None,
@@ -117,6 +113,9 @@ fn start_scenario(
     tracing::info!(?load, ?profile);
     let mut scenario = Scenario { simulation: Simulation::start(profile, scheduler)?, load };
     scenario.deploy_guest("runaway", true)?;
+    if load == Load::PendingTimers {
+        scenario.simulation.redeploy_with_version_2_rules(RUNAWAY)?;
+    }
     scenario.deploy_guest("bystander", false)?;
     scenario.measure_bystander_latency("first")?;
     Ok(scenario)

@@ -119,7 +119,11 @@ impl Simulation {
     pub fn deploy_transfers(&mut self) -> Result<(), Violation> {
         self.start_node(crate::kafka::CLIENT_NODE)?;
         let request = self.build_change_request(build_deployment(0, FaultAction::Reject));
-        self.require_response(GroupId::METADATA, request).map(drop)
+        self.require_response(GroupId::METADATA, request)?;
+        if self.profile.variant.has_version_2_timers() {
+            self.redeploy_with_version_2_rules(APP)?;
+        }
+        Ok(())
     }
 
     /// Deploys the guest as `name`. It sends its messages to [`APP_NAME`] nevertheless.
@@ -135,7 +139,10 @@ impl Simulation {
     /// Starts an append or, rarely, an operator's action. The guest's totals do not depend on their results.
     pub fn start_transfer_operation(&mut self) {
         let (now_us, scheduler) = (self.estimate_shard_time().0, &mut self.world.scheduler);
-        if scheduler.random.random_bool(0.05) {
+        // A deployment would end the rules of version 2.
+        if scheduler.random.random_bool(0.05)
+            && self.profile.variant != crate::Variant::UnorderedTimers
+        {
             let change = draw_change(&mut scheduler.random);
             let request = self.build_change_request(change);
             return self.submit_change(request);

@@ -25,6 +25,7 @@ use tailfold_storage::{ManualExecutor, StoreConfig, fs::MemoryFileSystem, wal::W
 
 use super::scheduler::{LoopId, Scheduler, Task};
 use crate::kafka::{self, KafkaProcess};
+use crate::old_deployments::DEPLOYMENT_RESTORER;
 
 pub const DATA_DIRECTORY: &str = "/data";
 
@@ -124,10 +125,11 @@ impl Host {
         config: &ProcessConfig,
         seed: u64,
     ) -> Result<Process, NodeError> {
-        let loop_count = if node.role == Role::Log { config.initial_map.lane_count + 1 } else { 1 };
+        let role = if node == DEPLOYMENT_RESTORER { Role::Client } else { node.role };
+        let loop_count = if role == Role::Log { config.initial_map.lane_count + 1 } else { 1 };
         let executors: Vec<_> = (0..loop_count).map(|_| ManualExecutor::new()).collect();
         let memory = MemoryBudget::new(config.memory_bytes);
-        let machines = match node.role {
+        let machines = match role {
             Role::Log => {
                 let log_config = LogConfig {
                     node,

@@ -89,6 +89,11 @@ impl World {
         self.hosts.keys().copied().filter(|node| node.role == role).collect()
     }
 
+    pub fn remove_host(&mut self, node: NodeId) {
+        self.kill_process(node);
+        self.hosts.remove(&node);
+    }
+
     /// Starts the node's process unless it runs.
     pub fn start_process(&mut self, node: NodeId) -> Result<(), Violation> {
         if self.get_host(node).process.is_some() {

@@ -80,7 +80,7 @@ pub struct SimulatedNetwork {
     /// `(source, destination)`.
     blocked_paths: BTreeSet<(NodeId, NodeId)>,
     powered_off_nodes: BTreeSet<NodeId>,
-    /// The nodes whose process uses wire version 2.
+    /// The nodes whose process uses the previous wire version.
     pub outdated_nodes: BTreeSet<NodeId>,
     pub max_latency: Duration,
     /// The probability that a packet is delayed by up to a second.
@@ -251,7 +251,7 @@ impl SimulatedNetwork {
         let ends = [connection, get_peer(connection)];
         if ends.iter().any(|end| self.outdated_nodes.contains(&self.get_node(*end))) {
             ends.into_iter()
-                .for_each(|end| self.get_endpoint(end).wire_version = FormatVersion::V2);
+                .for_each(|end| self.get_endpoint(end).wire_version = FormatVersion::OLDEST_LIVE);
         }
     }
 
@@ -289,7 +289,7 @@ impl SimulatedNetwork {
                         continue;
                     }
                     Err(UnsupportedMessage::Other(cause)) => {
-                        panic!("{peer} sent {cause} in version 2")
+                        panic!("{peer} sent {cause} in the previous version")
                     }
                 };
                 return Some(Event::Message { connection, peer, message });

@@ -107,7 +107,7 @@ fn send_raw_bytes(
         .with_root_certificates(roots)
         .with_client_auth_cert(certificates, PrivateKeyDer::from_pem_file(&identity).unwrap())
         .unwrap();
-    config.alpn_protocols = vec![b"tailfold/3".into()];
+    config.alpn_protocols = vec![b"tailfold/4".into()];
     let session =
         rustls::ClientConnection::new(config.into(), "log-0.test.tailfold".try_into().unwrap());
     let mut socket = TcpStream::connect(&server.address).unwrap();

@@ -11,6 +11,7 @@
 //! released version: add a decoder for its format, and a new fixture for the new format.
 
 mod pending_work;
+mod version_2_faults;
 mod writer;
 
 use std::{
@@ -137,18 +138,18 @@ fn create_archive_config(root: &Path, after_seconds: u64) -> Option<ArchiveConfi
     Some(ArchiveConfig { url, after_seconds, ..ArchiveConfig::default() })
 }
 
-fn unpack_files(fixture: &Path, directory: &Path) -> Result<()> {
-    let decoder = zstd::Decoder::new(File::open(fixture.join(CLUSTER_FILE))?)?;
+fn unpack_files(cluster_file: &Path, directory: &Path) -> Result<()> {
+    let decoder = zstd::Decoder::new(File::open(cluster_file)?)?;
     Ok(tar::Archive::new(decoder).unpack(directory)?)
 }
 
-/// Unpacks `fixture` in `directory`, with a new cluster id and new certificates.
-fn unpack_cluster(fixture: &Path, directory: &Path) -> Result<()> {
+/// Unpacks `cluster_file` in `directory`, with a new cluster id and new certificates.
+fn unpack_cluster(cluster_file: &Path, directory: &Path) -> Result<()> {
     let cluster = LocalCluster::open(directory, create_options())?;
     let new_config = cluster.get_config(LOG_NODE)?;
     let nodes = cluster.get_directory().list_nodes()?;
     fs::remove_dir_all(&new_config.data_dir)?;
-    unpack_files(fixture, directory)?;
+    unpack_files(cluster_file, directory)?;
     let archive_root = directory.join("archive-root");
     fs::create_dir(&archive_root)?;
     fs::rename(directory.join("archive"), archive_root.join(&new_config.cluster_id))?;
@@ -191,24 +192,18 @@ fn permit_fault_injection(path: &Path) -> Result<()> {
         .try_for_each(|node| directory.renew_certificate(node, None))?)
 }
 
-async fn check_fixture(fixture: &Path, clock_offset_s: i64) -> Result<()> {
-    let mut expected: Expected = files::read_json(&fixture.join(EXPECTED_FILE))?;
-    let export_path = fixture.join(EXPORT_FILE);
-    let report = run_json_command(&format!("verify --file {}", export_path.display())).await?;
-    ensure!(is_compatible(&report, &expected.export_report), "the export's report is {report}");
-
-    let (directory, mut ports) = (tempfile::tempdir()?, PortAllocator::new(None));
-    unpack_cluster(fixture, directory.path())?;
-    permit_fault_injection(directory.path())?;
-    let data_directory = directory.path().join("nodes/log-0/data");
-    run_json_command(&format!("inspect --verify {}", data_directory.display())).await?;
-    let options = LocalOptions {
-        base_port: Some(ports.allocate_address()?.port()),
-        environment: expected.build_clock_environment(clock_offset_s)?,
-        ..create_options()
-    };
-    let cluster = LocalCluster::start(directory.path(), options)?;
-    let status = format!("status --cluster {}", directory.path().display());
+/// Returns the cluster once it has activated the latest format version.
+async fn start_unpacked_cluster(
+    directory: &Path,
+    environment: Vec<(OsString, OsString)>,
+    ports: &mut PortAllocator,
+) -> Result<LocalCluster> {
+    let base_port = Some(ports.allocate_address()?.port());
+    let cluster = LocalCluster::start(
+        directory,
+        LocalOptions { base_port, environment, ..create_options() },
+    )?;
+    let status = format!("status --cluster {}", directory.display());
     wait_until("the latest format version is active", async || {
         let report = run_json_command(&status).await;
         report.is_ok_and(|report| {
@@ -216,6 +211,22 @@ async fn check_fixture(fixture: &Path, clock_offset_s: i64) -> Result<()> {
         })
     })
     .await?;
+    Ok(cluster)
+}
+
+async fn check_fixture(fixture: &Path, clock_offset_s: i64) -> Result<()> {
+    let mut expected: Expected = files::read_json(&fixture.join(EXPECTED_FILE))?;
+    let export_path = fixture.join(EXPORT_FILE);
+    let report = run_json_command(&format!("verify --file {}", export_path.display())).await?;
+    ensure!(is_compatible(&report, &expected.export_report), "the export's report is {report}");
+
+    let (directory, mut ports) = (tempfile::tempdir()?, PortAllocator::new(None));
+    unpack_cluster(&fixture.join(CLUSTER_FILE), directory.path())?;
+    permit_fault_injection(directory.path())?;
+    let data_directory = directory.path().join("nodes/log-0/data");
+    run_json_command(&format!("inspect --verify {}", data_directory.display())).await?;
+    let environment = expected.build_clock_environment(clock_offset_s)?;
+    let cluster = start_unpacked_cluster(directory.path(), environment, &mut ports).await?;
     // A cursor names the cluster id, which `unpack_cluster` replaced. `check_backup` covers it.
     expected.exchanges.retain(|exchange| !exchange.request.target.contains("cursor="));
     check_cluster(&cluster, expected, clock_offset_s > CLOCK_OFFSET_S).await
@@ -258,7 +269,7 @@ async fn check_backup(fixture: &Path) -> Result<()> {
     let mut expected: Expected = files::read_json(&fixture.join(EXPECTED_FILE))?;
     let Some(cluster_id) = &expected.cluster_id else { return Ok(()) };
     let (source, directory) = (tempfile::tempdir()?, tempfile::tempdir()?);
-    unpack_files(fixture, source.path())?;
+    unpack_files(&fixture.join(CLUSTER_FILE), source.path())?;
     fs::rename(source.path().join("archive"), source.path().join(cluster_id))?;
     let archive = create_directory_archive(source.path());
     let request = RestoreRequest { archive, cluster_id: None, time: None };

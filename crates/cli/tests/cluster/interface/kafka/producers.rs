@@ -4,22 +4,14 @@ use kafka_protocol::{
     ResponseError::*,
     messages::{InitProducerIdRequest, ProduceRequest, TransactionalId},
 };
-use tailfold_bench::{
-    cluster::deploy_module,
-    kafka_client::{KafkaConnection, build_produce_request},
-};
-use tailfold_client::Client;
-use tailfold_cluster::{LocalCluster, LocalOptions};
+use tailfold_bench::kafka_client::{KafkaConnection, build_produce_request};
 use tailfold_kafka::records::BatchWriter;
-use tailfold_protocol::{Role, limits::MAX_RECORD_BYTES, version::FormatVersion};
+use tailfold_protocol::limits::MAX_RECORD_BYTES;
 
 use super::support::{
     KEY_COUNT, Peer, assert_input_count, build_batch, build_keyed_batch, parse_code,
 };
-use crate::{
-    interface::fixture::{ECHO_MODULE, Fixture},
-    support::{BINARY, acquire_cluster_permit, run_json_command, wait_until},
-};
+use crate::{interface::fixture::Fixture, support::wait_until};
 
 #[tokio::test(flavor = "multi_thread")]
 async fn enforces_sequences_and_epochs_across_connections() {
@@ -194,51 +186,4 @@ async fn an_idempotency_key_is_saved_once_and_its_conflict_is_reported() {
     let text = "Kafka records of echo were not saved in 2 attempts";
     let is_reported = async || has_warning(&fixture, text).await;
     wait_until("the status has the conflicts", is_reported).await.unwrap();
-}
-
-#[tokio::test(flavor = "multi_thread")]
-async fn the_activation_reports_an_open_connection_without_idempotence() -> anyhow::Result<()> {
-    let (_permit, directory) = (acquire_cluster_permit().await, tempfile::tempdir()?);
-    let mut options = LocalOptions::new(BINARY);
-    (options.settings.shard_count, options.settings.format_version) = (2, FormatVersion::V2);
-    let mut cluster = LocalCluster::open(directory.path(), options)?;
-    // Version 3 waits for the agents.
-    for node in [Role::Log, Role::Gateway].map(|role| cluster.list_nodes(role)).concat() {
-        cluster.start_node(node, &[])?;
-    }
-    let client = Client::connect(cluster.get_client_config()).await?;
-    deploy_module(&client, "echo", ECHO_MODULE.as_bytes(), Default::default()).await?;
-    let address = cluster.get_kafka_address();
-    wait_until("the gateway listens", async || KafkaConnection::connect(&address).await.is_ok())
-        .await?;
-    let connection = KafkaConnection::connect(&address).await?;
-    let mut peer = Peer(connection.authenticate(&cluster.get_token().0).await?);
-    let batch = build_batch("a").finish_batch(None);
-    wait_until("the gateway appends", async || {
-        peer.produce_batch("echo", batch.clone()).await.is_ok()
-    })
-    .await?;
-    assert_eq!(client.get_cluster_map().active_version, FormatVersion::V2);
-    for node in cluster.list_nodes(Role::Agent) {
-        cluster.start_node(node, &[])?;
-    }
-    let is_active = async || {
-        client
-            .fetch_cluster_map()
-            .await
-            .is_ok_and(|map| map.active_version == FormatVersion::LATEST)
-    };
-    wait_until("the latest version is active", is_active).await?;
-    // A gateway that knows this application also knows of the activation.
-    deploy_module(&client, "later", ECHO_MODULE.as_bytes(), Default::default()).await?;
-    wait_until("the gateway appends in the latest version", async || {
-        peer.produce_batch("later", batch.clone()).await.is_ok()
-    })
-    .await?;
-    let command = format!("status --cluster {}", directory.path().display());
-    wait_until("the status names the token", async || {
-        let status = run_json_command(&command).await;
-        status.is_ok_and(|status| status["warnings"].to_string().contains("with the token admin"))
-    })
-    .await
 }
