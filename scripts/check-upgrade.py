@@ -1,16 +1,20 @@
 #!/usr/bin/env python3
-"""Upgrades a cluster of release 0.1 through 0.2, and optionally 0.3, to a new executable.
+"""Upgrades clusters of release 0.4 to a new executable.
 
-Release 0.1 creates a cluster with an archive, and records answers, an export and a cursor. Each
-upgrade replaces one node at a time, under a load that checks every output. The last has a rollback
-and a replaced disk on the way. The new executable must refuse to skip release 0.2, and must refuse
-the previous release's nodes after the activation. Both must then give the recorded answers.
+The rolling upgrade replaces one node at a time, under a load that checks every output, with a
+rollback and a replaced disk on the way. Old nodes must be refused after the activation.
+
+In two more clusters, format version 2 or 3 is still active. A new node must refuse to join them.
+All nodes are then killed under load, and start with the new executable.
+
+Each cluster must afterward give the answers that it gave before, and accept its export and cursor.
 """
 
 import argparse
 import json
 import os
 import random
+import re
 import shutil
 import subprocess
 import sys
@@ -29,12 +33,9 @@ LOG_NODES = ["log-0", "log-1", "log-2"]
 NODES = [*LOG_NODES, "agent-0", "agent-1", "agent-2", "gateway-0"]
 PAYMENT_COUNT = 300
 TIMEOUT_S = 90
-NEW_VERSION = 4
-# Each input sets a timer that is due at once, and whose handler traps.
-TIMER_MODULE = """(module (import "tailfold" "set_timer" (func $set_timer (param i64 i64)))
-  (memory (export "memory") 1)
-  (func (export "apply") (param i32 i64 i64) (call $set_timer (i64.const 1) (local.get 2)))
-  (func (export "handle_timer") (param i64 i64 i64) unreachable))"""
+OLD_VERSION = 4
+NEW_VERSION = 5
+SUBSCRIBE = f"subscribe {APP} --key-prefix {KEY} --no-follow --cursor-file"
 RECORDED_COMMANDS = [
     f"read {APP} {KEY} --limit {PAYMENT_COUNT}",
     f"read {APP} {KEY} --limit {PAYMENT_COUNT} --inputs",
@@ -70,27 +71,39 @@ class Cluster:
     def __init__(self, directory: Path, clients: list[Path]) -> None:
         self.directory = directory
         self.clients = clients
-        """The executables that every node accepts, oldest first."""
+        """The executables that every node accepts. The last one reads the status."""
         self.nodes_directory = directory / "tailfold-data/nodes"
         self.processes: dict[str, subprocess.Popen[bytes]] = {}
         self.payment_count = 0
 
-    def create_nodes(self, binary: Path, base_port: int) -> None:
+    def create_nodes(self, binary: Path, base_port: int, version: int) -> None:
         (self.directory / "archive").mkdir()
-        options = f"dev --shards 2 --archive-after 1s --archive-url file://{self.directory}/archive"
-        options += f" --base-port {base_port}"
-        self.processes["dev"] = subprocess.Popen(
-            [binary, *options.split()], cwd=self.directory, stdout=subprocess.DEVNULL
+        command = (
+            f"init --shards 2 --archive-after 1s --archive-url file://{self.directory}/archive"
         )
-        wait_until("dev is ready", self.nodes_directory.with_name("cluster.json").exists)
-        self.stop_node("dev")
+        for index, node in enumerate(NODES):
+            command += f" --{node.partition('-')[0]} 127.0.0.1:{base_port + index}@zone-{index % 3}"
+        self.run_command(binary, command)
+        for path in self.nodes_directory.glob("*/cluster-map.json"):
+            path.write_text(json.dumps(json.loads(path.read_text()) | {"active_version": version}))
+        for path in self.nodes_directory.glob("*/node.toml"):
+            path.write_text(re.sub("metrics_address = .*", "", path.read_text()))
         for node in LOG_NODES:
             with (self.nodes_directory / node / "node.toml").open("a") as config:
                 config.write('\n[tuning.replication]\nseal_interval = "1s"\n')
                 config.write("min_log_tail_bytes = 0\nmax_log_tail_bytes = 65536\n")
-        for node in NODES:
-            self.start_node(node, binary)
-        self.wait_until_healthy()
+
+    def kill_nodes(self) -> None:
+        for process in self.processes.values():
+            process.kill()
+        while self.processes:
+            self.processes.popitem()[1].wait()
+
+    def list_files(self, node: str) -> dict[Path, tuple[int, int]]:
+        """Returns the size and the modification time of each file of `node`, apart from its log."""
+        paths = (self.nodes_directory / node).rglob("*")
+        statuses = {path: path.stat() for path in paths if path.name != "node.log"}
+        return {path: (status.st_size, status.st_mtime_ns) for path, status in statuses.items()}
 
     def stop_node(self, node: str) -> None:
         if process := self.processes.pop(node, None):
@@ -198,39 +211,18 @@ class Cluster:
                 is_stopping.set()
             load.result()
 
+    def has_outputs(self, binary: Path, app: str) -> bool:
+        if app not in json.dumps(self.run_command(binary, "status")):
+            return False
+        return len(self.run_command(binary, f"subscribe {app} --no-follow")) > 1
+
     def advance_archive(self, binary: Path) -> bool:
         """Writes the later records that end a segment. Returns whether each shard archived one."""
         self.run_load(binary, "ledger")
         return all(any(self.directory.glob(f"archive/*/shard-{i}/*.segment")) for i in range(2))
 
 
-def upgrade_to_release_0_2(cluster: Cluster, old: Path, new: Path) -> None:
-    cluster.start_node("log-2", new)
-    cluster.wait_for_log_line("log-2", "runs release 0.1")
-    for node in ["log-2", "gateway-0", "agent-0", "log-0", "log-1", "agent-1"]:
-        cluster.replace_binary(node, old)
-
-    print("starting new nodes while version 1 is active", flush=True)
-    cluster.wait_for_version_field("pending_nodes", ["agent-2"])
-    for node in ["log-2", "agent-0", "gateway-0"]:
-        cluster.start_node(node, new)
-        cluster.wait_for_log_line(node, "while format version 1 is active")
-        cluster.replace_binary(node, old)
-    check_fields("status", cluster.fetch_status(), {"format_version": {"active": 1}})
-    cluster.replace_binary("agent-2", old)
-    cluster.wait_for_version_field("active", 2)
-    (cluster.directory / "timers.wat").write_text(TIMER_MODULE)
-    cluster.run_command(new, "deploy allowance timers.wat --allow-state-change")
-
-
-def upgrade_to_release_0_3(cluster: Cluster, binary: Path) -> None:
-    for node in NODES:
-        cluster.replace_binary(node, binary)
-    cluster.wait_for_version_field("active", 3)
-
-
-def upgrade_to_new_release(cluster: Cluster, old: Path, new: Path, old_version: int) -> None:
-    cluster.wait_for_version_field("pending_nodes", LOG_NODES)
+def replace_nodes(cluster: Cluster, old: Path, new: Path) -> None:
     for node in ["gateway-0", "agent-0", *LOG_NODES]:
         cluster.replace_binary(node, new)
     cluster.run_load(new, "digest")
@@ -248,7 +240,7 @@ def upgrade_to_new_release(cluster: Cluster, old: Path, new: Path, old_version: 
     cluster.wait_for_version_field("pending_nodes", ["agent-2", "gateway-0"])
     cluster.replace_binary("agent-2", new)
     cluster.wait_for_version_field("pending_nodes", ["gateway-0"])
-    check_fields("status", cluster.fetch_status(), {"format_version": {"active": old_version}})
+    check_fields("status", cluster.fetch_status(), {"format_version": {"active": OLD_VERSION}})
     cluster.replace_binary("gateway-0", new)
     cluster.wait_for_version_field("active", NEW_VERSION)
     admin_log = json.dumps(cluster.run_command(old, "admin-log"))
@@ -271,46 +263,23 @@ def check_old_nodes_are_refused(cluster: Cluster, old: Path, new: Path) -> None:
     cluster.wait_until_healthy()
 
 
-def check_skip_by_release_0_2(cluster: Cluster, old: Path, new: Path) -> None:
-    cluster.run_command(new, "deploy timers timers.wat --on-trap pause")
-    cluster.run_command(new, f"append timers {KEY} --data 1")
-    wait_until("the timer pauses its workload", lambda: cluster.fetch_status()["paused_workloads"])
-    cluster.run_command(old, f"resume timers {KEY} --skip-input")
-    wait_until("the timer is skipped", lambda: cluster.run_command(new, f"read timers {KEY}"))
+def record_answers(cluster: Cluster, old: Path) -> dict[str, list[Any]]:
+    """Also writes an export and a cursor."""
+    cluster.run_load(old, "ledger")
+    cluster.append_payments(old)
+    wait_until("a segment is archived", lambda: cluster.advance_archive(old))
+    cluster.run_command(old, f"export {APP} {KEY} before.tfx")
+    cluster.run_command(old, f"{SUBSCRIBE} before.cursor")
+    return {command: cluster.run_command(old, command) for command in RECORDED_COMMANDS}
 
 
-def check_upgrade(cluster: Cluster, releases: list[Path], new: Path) -> None:
-    """`releases[i]` is release 0.(i + 1), whose format version is i + 1."""
-    oldest, old = releases[0], releases[-1]
-    print("recording the answers of release 0.1", flush=True)
-    cluster.run_load(oldest, "ledger")
-    cluster.append_payments(oldest)
-    wait_until("a segment is archived", lambda: cluster.advance_archive(oldest))
-    answers = {command: cluster.run_command(oldest, command) for command in RECORDED_COMMANDS}
-    cluster.run_command(oldest, f"export {APP} {KEY} before.tfx")
-    subscribe = f"subscribe {APP} --key-prefix {KEY} --no-follow --cursor-file"
-    cluster.run_command(oldest, f"{subscribe} before.cursor")
-
-    print("upgrading to release 0.2", flush=True)
-    with cluster.keep_load(releases[1], "digest"):
-        upgrade_to_release_0_2(cluster, releases[1], new)
-    if releases[2:]:
-        print("upgrading to release 0.3", flush=True)
-        cluster.clients = releases[1:]
-        upgrade_to_release_0_3(cluster, old)
-        cluster.run_load(old, "digest")
-    print("upgrading to the new release", flush=True)
-    cluster.clients = [old, new]
-    with cluster.keep_load(old, "fraud"):
-        upgrade_to_new_release(cluster, old, new, old_version=len(releases))
-
+def check_answers(cluster: Cluster, old: Path, new: Path, answers: dict[str, list[Any]]) -> None:
     for binary in [old, new]:
-        print(f"using {binary} as a client", flush=True)
         cluster.append_payments(binary)
         for command, expected in answers.items():
             check_fields(command, cluster.run_command(binary, command), expected)
         shutil.copy(cluster.directory / "before.cursor", cluster.directory / "after.cursor")
-        lines = cluster.run_command(binary, f"{subscribe} after.cursor")
+        lines = cluster.run_command(binary, f"{SUBSCRIBE} after.cursor")
         offsets = [line["input_offset"] for line in lines if "input_offset" in line]
         check_fields("resumed offsets", offsets, list(range(PAYMENT_COUNT, cluster.payment_count)))
         cluster.run_command(binary, f"export {APP} {KEY} after.tfx --force")
@@ -320,6 +289,17 @@ def check_upgrade(cluster: Cluster, releases: list[Path], new: Path) -> None:
         cluster.run_command(binary, f"verify {APP}")
         cluster.run_command(binary, "status --check")
         cluster.run_load(binary, "digest")
+
+
+def check_rolling_upgrade(cluster: Cluster, old: Path, new: Path) -> None:
+    for node in NODES:
+        cluster.start_node(node, old)
+    cluster.wait_until_healthy()
+    answers = record_answers(cluster, old)
+    print("upgrading node by node", flush=True)
+    with cluster.keep_load(old, "fraud"):
+        replace_nodes(cluster, old, new)
+    check_answers(cluster, old, new, answers)
 
     deployments = json.dumps(cluster.run_command(old, f"deployments {APP}"))
     check_fields("deployments of an unchanged module", deployments.count("module_hash"), 1)
@@ -335,27 +315,82 @@ def check_upgrade(cluster: Cluster, releases: list[Path], new: Path) -> None:
 
     print("starting old nodes after the activation", flush=True)
     check_old_nodes_are_refused(cluster, old, new)
-    check_skip_by_release_0_2(cluster, releases[1], new)
+
+
+def check_full_stop(cluster: Cluster, old: Path, new: Path, version: int) -> None:
+    # The absent agent prevents the activation of version 4.
+    for node in NODES:
+        if node != "agent-2":
+            cluster.start_node(node, old)
+    answers = record_answers(cluster, old)
+
+    print(f"starting new nodes while version {version} is active", flush=True)
+    cluster.stop_node("log-2")
+    files = cluster.list_files("log-2")
+    for node in ["log-2", "agent-0", "gateway-0"]:
+        cluster.start_node(node, new)
+        cluster.wait_for_log_line(node, f"format version {version} is active")
+        cluster.wait_for_log_line(node, "stop every node")
+        if node == "log-2":
+            check_fields("the exit status", cluster.processes[node].wait(TIMEOUT_S), 1)
+            check_fields("the files are unchanged", cluster.list_files(node) == files, True)
+        cluster.start_node(node, old)
+    cluster.append_payments(old)
+    status = cluster.run_command(old, "status")[0]
+    check_fields("status", status, {"format_version": {"active": version}})
+
+    print(f"killing the nodes of version {version} under load", flush=True)
+    options = "--cluster tailfold-data --guest digest --workloads 200 --rate 2000 --duration 90s"
+    cluster.processes["load"] = subprocess.Popen(
+        [old, "bench", *options.split()],
+        cwd=cluster.directory,
+        stdout=subprocess.DEVNULL,
+        stderr=subprocess.DEVNULL,
+    )
+    wait_until("the load runs", lambda: cluster.has_outputs(old, "bench-digest"))
+    cluster.append_payments(old)
+    cluster.kill_nodes()
+    for node in NODES:
+        cluster.start_node(node, new)
+    cluster.wait_until_healthy()
+    cluster.wait_for_version_field("active", NEW_VERSION)
+    cluster.run_command(new, "verify bench-digest")
+    check_answers(cluster, old, new, answers)
+
+
+def check_upgrade(old: Path, new: Path, base_port: int, version: int) -> None:
+    with tempfile.TemporaryDirectory(prefix="tailfold-upgrade-") as directory:
+        cluster = Cluster(Path(directory), clients=[old, new])
+        try:
+            cluster.create_nodes(old, base_port, version)
+            if version == OLD_VERSION:
+                check_rolling_upgrade(cluster, old, new)
+            else:
+                check_full_stop(cluster, old, new, version)
+        except SystemExit as error:
+            for node in filter(cluster.processes.__contains__, NODES):
+                print(node, *cluster.read_log(node).splitlines()[-6:], sep="\n  ", file=sys.stderr)
+            sys.exit(f"the upgrade from format version {version} failed: {error}")
+        finally:
+            for node in reversed(list(cluster.processes)):
+                cluster.stop_node(node)
 
 
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("binaries", type=Path, nargs="+", help="of 0.1, 0.2, [0.3], the new one")
-    parser.add_argument("--base-port", type=int, default=random.randrange(20_000, 30_000))
+    parser.add_argument("old", type=Path, help="the executable of release 0.4")
+    parser.add_argument("new", type=Path)
+    parser.add_argument("--base-port", type=int, default=random.randrange(12_000, 19_900))
+    parser.add_argument("--versions", type=int, nargs="+", default=[OLD_VERSION, 3, 2])
     arguments = parser.parse_args()
-    with tempfile.TemporaryDirectory(prefix="tailfold-upgrade-") as directory:
-        *releases, new = (binary.resolve() for binary in arguments.binaries)
-        cluster = Cluster(Path(directory), clients=releases[:2])
-        try:
-            cluster.create_nodes(releases[0], arguments.base_port)
-            check_upgrade(cluster, releases, new)
-        except SystemExit:
-            for node in filter(cluster.processes.__contains__, NODES):
-                print(node, *cluster.read_log(node).splitlines()[-6:], sep="\n  ", file=sys.stderr)
-            raise
-        finally:
-            for node in reversed(list(cluster.processes)):
-                cluster.stop_node(node)
+    old, new = arguments.old.resolve(), arguments.new.resolve()
+    with ThreadPoolExecutor() as pool:
+        runs = []
+        for index, version in enumerate(arguments.versions):
+            base_port = arguments.base_port + index * len(NODES)
+            runs.append(pool.submit(check_upgrade, old, new, base_port, version))
+    for run in runs:
+        run.result()
     print("The upgrade passed every check.")
 
 

@@ -1,26 +1,29 @@
 #!/usr/bin/env bash
-# Builds releases 0.1 to 0.3 from the repository's history, and upgrades one cluster from 0.2 and one
-# from 0.3 to the working tree. Passes its arguments to check-upgrade.py.
+# Builds release 0.4 from the repository's history, and upgrades clusters from it to the working tree, or to
+# TAILFOLD_BINARY. Passes its arguments to check-upgrade.py. With --print-release, only builds the release and
+# prints its path.
 set -euo pipefail
 
 cd "$(dirname "$0")/.."
-CARGO_TARGET_DIR=$(realpath -m "${CARGO_TARGET_DIR:-target}")
-export CARGO_TARGET_DIR
-releases=$CARGO_TARGET_DIR/releases
-binaries=()
-mkdir -p "$releases"
+commit=0cb02ad3
+target_directory=$(realpath -m "${CARGO_TARGET_DIR:-target}")
+releases=$target_directory/releases
+release=$releases/tailfold-$commit
 
-# The builds share the target directory, so that they share their dependencies.
-for commit in eaa3e7c 7bec3d1 7879cd8; do
-    binaries+=("$releases/tailfold-$commit")
-    if [[ ! -x ${binaries[-1]} ]]; then
+mkdir -p "$releases"
+(
+    flock 9
+    if [[ ! -x $release ]]; then
         git archive --prefix "$commit/" "$commit" | tar --extract --directory "$releases"
-        (cd "$releases/$commit" && cargo build --locked --quiet --workspace --bin tailfold)
-        cp "$CARGO_TARGET_DIR/debug/tailfold" "${binaries[-1]}"
-        rm -r "${releases:?}/$commit"
+        cd "$releases/$commit"
+        CARGO_TARGET_DIR=$releases/build CARGO_INCREMENTAL=0 cargo build --locked --quiet --bin tailfold
+        mv "$releases/build/debug/tailfold" "$release"
+        rm -r "${releases:?}/$commit" "$releases/build"
     fi
-done
-cargo build --locked --quiet --workspace --bin tailfold
-for release_count in 2 3; do
-    scripts/check-upgrade.py "$@" "${binaries[@]:0:release_count}" "$CARGO_TARGET_DIR/debug/tailfold"
-done
+) 9>"$releases/lock"
+if [[ ${1:-} == --print-release ]]; then
+    echo "$release"
+    exit
+fi
+[[ -n ${TAILFOLD_BINARY:-} ]] || cargo build --locked --quiet --workspace --bin tailfold
+scripts/check-upgrade.py "$@" "$release" "${TAILFOLD_BINARY:-$target_directory/debug/tailfold}"
