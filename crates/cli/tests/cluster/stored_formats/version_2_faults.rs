@@ -9,7 +9,7 @@
 //! | `open` | The same, but input 0 trapped. A plain redrive copied it, and passed the messages |
 //! | `pass` | Like `open`. `redrive --all`, as release 0.2 or 0.3 sent it, passed the messages too |
 //! | `drop`, `dkey` | Like `open`. The faults of the application, or of its workload, were dismissed |
-//! | `expired` | Input 0 trapped, and passed the audit horizon |
+//! | `expired` | Input 0 trapped, and passed the audit horizon. No trim has removed it |
 //! | `failed-timer` | The handler of timer 7 failed at input 1. Input 2 trapped, and was dismissed |
 //! | `cancelled-timer` | That handler failed, and input 2 cancelled the timer |
 //! | `passed-timer` | That handler failed, and `redrive --all` of release 0.2 or 0.3 passed the timer |
@@ -119,9 +119,9 @@ async fn redrives_each_rejected_message_once_unless_a_dismissal_can_have_covered
         assert_eq!(cluster.wait_until_processed(app).await?, expected_input_count);
     }
 
-    assert_eq!(cluster.scan_history("expired").await?, [(0, FaultKind::Expired, true)]);
+    assert_eq!(cluster.scan_history("expired").await?, [(0, FaultKind::Trap, true)]);
     let summary = cluster.client.redrive_faults("expired", &Default::default(), None).await?;
-    assert_eq!((summary.input_count, summary.expired_count), (0, 1));
+    assert_eq!((summary.input_count, summary.expired_count), (1, 0));
     Ok(())
 }
 
