@@ -11,6 +11,9 @@ use crate::{link::Urgency, router::Router};
 /// Bounds the restores that one tick can cause.
 const MAX_REQUESTS_PER_TICK: usize = 32;
 const MAX_SCANNED_PER_TICK: usize = 8192;
+/// The age at which a snapshot with later deltas is replaced. Its segment is then usually not yet
+/// archived, so no stub keeps that snapshot and its deltas for good.
+const MAX_CHAIN_AGE: Duration = Duration::from_secs(12 * 3600);
 
 #[derive(Default)]
 pub(crate) struct DormancyScanner {
@@ -33,6 +36,8 @@ impl DormancyScanner {
             return;
         }
         let cutoff = state.time.saturating_sub(max_age);
+        let chain_cutoff =
+            state.time.saturating_sub(MAX_CHAIN_AGE.min(state.retention.audit_horizon / 4));
         let (mut request_count, end_index) = (0, self.next_index + MAX_SCANNED_PER_TICK);
         while let Some(workload) = state.workloads.get(WorkloadIndex(self.next_index as u32)) {
             if request_count == MAX_REQUESTS_PER_TICK || self.next_index == end_index {
@@ -41,7 +46,9 @@ impl DormancyScanner {
             let index = WorkloadIndex(self.next_index as u32);
             self.next_index += 1;
             let snapshots = &workload.snapshots;
-            if snapshots.latest_at <= cutoff
+            let has_deltas = (snapshots.delta_chain.as_ref())
+                .is_some_and(|chain| chain.get_restorable_offset() > snapshots.latest_offset);
+            if snapshots.latest_at <= if has_deltas { chain_cutoff } else { cutoff }
                 && snapshots.latest_offset < workload.position.next_input_offset
             {
                 request_count += 1;

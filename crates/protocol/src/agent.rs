@@ -134,8 +134,8 @@ pub enum FeedItem<'a> {
         #[serde(borrow)]
         delta: Delta<'a>,
     },
-    /// The recipient's delta was stored, but no deltas lead to it from the latest snapshot.
-    DeltaUnlinked(WorkloadIndex),
+    /// The recipient's delta was stored, and the deltas have a gap or have outgrown their snapshot.
+    SnapshotDue(WorkloadIndex),
 }
 
 define_batch!(FeedBatch of FeedItem);

@@ -178,6 +178,8 @@ pub enum WorkloadQuery {
     FaultInputs { from: InputOffset, limit: u32 },
     /// Returns `Outputs`, with the rejections that trims have kept. Skips trimmed ones.
     FaultOutputs { from: OutputStart, limit: u32 },
+    /// Returns `Deltas`: the first ones that end after `after` and at or before `through`, if any.
+    Deltas { after: InputOffset, through: InputOffset },
 }
 
 /// The start of a read of a workload's outputs.
@@ -251,6 +253,7 @@ pub enum ShardResponse {
     Delivered(DeliveryReceipt),
     RedriveCounts(crate::metadata::RedriveSummary),
     Import(crate::import::ImportStatus),
+    Deltas(crate::delta::DeltaBatch),
 }
 
 /// A workload's committed position and the nodes that serve it.
@@ -294,6 +297,9 @@ pub struct WorkloadInfo {
     /// `None` if no input waits.
     #[serde(default, with = "crate::version::since_v3")]
     pub wait: Option<InputWait>,
+    /// The end of the latest delta, or 0.
+    #[serde(default, with = "crate::version::since_v5")]
+    pub delta_offset: InputOffset,
 }
 
 impl WorkloadInfo {

@@ -213,6 +213,7 @@ fn select_action(query: &WorkloadQuery) -> Action {
         | WorkloadQuery::OffsetAtTime { .. }
         | WorkloadQuery::SnapshotAtOrBefore { .. }
         | WorkloadQuery::SnapshotAtOrAfter { .. }
+        | WorkloadQuery::Deltas { .. }
         | WorkloadQuery::Chunk { .. } => Action::Audit,
     }
 }

@@ -296,6 +296,13 @@ fn select_workload_answer(
                 Ok(ShardResponse::UnexpiredOffset(from)),
             )
         }
+        WorkloadQuery::Deltas { after, through } => (
+            index.and_then(|workload| {
+                let chain = state.get_workload(workload)?.snapshots.delta_chain.as_ref()?;
+                Some(Query::Deltas { workload, after: chain.skip_distrusted(after), through })
+            }),
+            Ok(ShardResponse::Deltas(Default::default())),
+        ),
         WorkloadQuery::Chunk { offset } => (
             index.map(|workload| Query::Chunk { workload, offset }),
             Err(Error::NotFound(format!("chunk {offset}"))),

@@ -270,6 +270,7 @@ fn convert_result(result: ReadResult) -> Result<ShardResponse, Error> {
         ReadResult::Outputs(outputs) => ShardResponse::Outputs(outputs),
         ReadResult::Offset(offset) => ShardResponse::Offset(offset),
         ReadResult::UnexpiredOffset(offset) => ShardResponse::UnexpiredOffset(offset),
+        ReadResult::Deltas(deltas) => ShardResponse::Deltas(deltas),
         ReadResult::Snapshot(snapshot) => ShardResponse::Snapshot(snapshot),
         ReadResult::Bytes(bytes) => ShardResponse::Bytes(
             bytes.ok_or_else(|| Error::NotFound("the chunk or module".into()))?,

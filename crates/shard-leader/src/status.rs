@@ -51,6 +51,8 @@ impl Describer<'_, '_> {
             initial_deployment: workload.initial_deployment,
             boundaries: workload.boundaries.clone(),
             snapshot_offset: workload.snapshots.latest_offset,
+            delta_offset: (workload.snapshots.delta_chain.as_ref())
+                .map_or_else(Default::default, |chain| chain.get_head()),
             last_progress_at: workload.last_progress_at,
             shard_time: self.get_shard_time(),
             wait: self.find_input_wait(index),

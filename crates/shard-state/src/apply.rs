@@ -504,6 +504,7 @@ impl ShardState {
             }
         };
         workload.commit_step(step, output_count, self.time);
+        workload.store_delta(step, store);
         let (position, input_tail) = (&workload.position, workload.input_tail);
         assert!(
             (workload.snapshots.latest_offset..=input_tail).contains(&position.next_input_offset),

@@ -13,6 +13,7 @@ mod checkpoint;
 mod checkpoint_v1;
 mod command;
 mod control;
+mod delta_chain;
 mod effects;
 mod entry_compression;
 mod input_digests;

@@ -25,6 +25,7 @@ use tailfold_protocol::{
 use crate::{
     arrival_times::ArrivalTimes,
     control::WorkloadControl,
+    delta_chain::DeltaChain,
     effects::{WorkloadTimers, has_valid_effects},
     input_digests::InputDigests,
     output_runs::OutputRuns,
@@ -83,6 +84,9 @@ pub struct SnapshotState {
     /// retain its chunks for it, and only shortens an agent's restore.
     #[serde(default, with = "tailfold_protocol::version::since_v4")]
     pub timer_snapshot: Option<Box<SnapshotRecord>>,
+    /// Present from the first step whose author stores deltas.
+    #[serde(default, with = "tailfold_protocol::version::since_v5")]
+    pub delta_chain: Option<Box<DeltaChain>>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
@@ -351,6 +355,9 @@ impl Workload {
         }
         snapshots.timer_snapshot.take_if(|_| !has_later_timer_snapshot);
         snapshots.latest_offset = position.next_input_offset;
+        if let Some(chain) = &mut snapshots.delta_chain {
+            chain.record_snapshot(position.next_input_offset);
+        }
         snapshots.latest_size_bytes = record.size_bytes;
         snapshots.latest_at = time;
         snapshots.points.retain(|later| match version >= FormatVersion::V4 {

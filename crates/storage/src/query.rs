@@ -5,6 +5,7 @@ use serde::{Deserialize, Serialize};
 use tailfold_protocol::{
     ChunkOffset, Digest, InputOffset, OutputOffset, OutputSequence, Timestamp, WorkloadIndex,
     define_batch,
+    delta::DeltaBatch,
     records::{InputBatch, OutputBatch, OutputRecord},
     shard::OutputStart,
     step::SnapshotRecord,
@@ -47,6 +48,8 @@ pub enum Query {
     FaultInputs { workload: WorkloadIndex, from: InputOffset, limit: u32 },
     /// Returns `Outputs`, with the rejections that trims have kept, so offsets can have gaps.
     FaultOutputs { workload: WorkloadIndex, from: OutputStart, limit: u32 },
+    /// Returns `Deltas`: the first retained ones that end after `after` and at or before `through`.
+    Deltas { workload: WorkloadIndex, after: InputOffset, through: InputOffset },
 }
 
 /// The records of one log that are before the audit horizon, whether or not they are trimmed.
@@ -69,6 +72,7 @@ impl Query {
             | Self::FirstUnexpired { workload, .. }
             | Self::FaultInputs { workload, .. }
             | Self::FaultOutputs { workload, .. }
+            | Self::Deltas { workload, .. }
             | Self::Chunk { workload, .. } => Some(workload),
             Self::Blob { .. } | Self::OutputsBySequence { .. } => None,
         }
@@ -85,6 +89,7 @@ pub enum ReadResult {
     Bytes(Option<Bytes>),
     SequencedOutputs(SequencedOutputBatch),
     UnexpiredOffset(u64),
+    Deltas(DeltaBatch),
 }
 
 impl ReadResult {
@@ -92,6 +97,7 @@ impl ReadResult {
     pub fn get_size_bytes(&self) -> usize {
         match self {
             Self::Inputs(InputBatch(bytes))
+            | Self::Deltas(DeltaBatch(bytes))
             | Self::Outputs(OutputBatch(bytes))
             | Self::SequencedOutputs(SequencedOutputBatch(bytes)) => bytes.len(),
             Self::Bytes(Some(bytes)) => bytes.len(),

@@ -4,7 +4,7 @@
 //! |---|---|---|---|
 //! | Inputs | offset | timestamp | cause and data |
 //! | Outputs | offset | input offset | chain check and body |
-//! | Chunks | offset | 0 | data |
+//! | Chunks | offset | end of the latest delta, or 0 | a snapshot's chunk, or a `Delta` |
 //! | Snapshots | `next_input_offset` | chunk tail at the commit | `SnapshotRecord` |
 //!
 //! Within one workload's stream, `key` increases and `order` never decreases.
@@ -14,6 +14,9 @@ use tailfold_protocol::{
     codec::{DecodeError, decode_prefix, encode_into},
     shard::OutputStart,
 };
+
+/// The `sequence` that tells a delta from a snapshot's chunk.
+pub(crate) const DELTA_MARK: u16 = 1;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) enum Stream {
@@ -37,7 +40,7 @@ pub(crate) struct RecordId {
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) struct Record<'a> {
     pub id: RecordId,
-    /// An output's sequence, or the size of an input's cause; 0 in the other streams.
+    /// An output's sequence, the size of an input's cause, or [`DELTA_MARK`]; otherwise 0.
     pub sequence: u64,
     pub payload: &'a [u8],
 }

@@ -6,6 +6,7 @@ use bytes::Bytes;
 use tailfold_protocol::{
     InputOffset, OutputOffset, OutputSequence, Timestamp, WorkloadIndex,
     codec::{DecodeError, decode_prefix, decode_stored, decode_value},
+    delta::DeltaBatch,
     effect::EncodedCause,
     records::{InputBatch, InputRecord, OutputBatch, OutputRecord},
 };
@@ -14,9 +15,12 @@ use crate::{
     Expiry, MAX_READ_BYTES, MAX_SEQUENCE_READ_BYTES, Query, ReadResult, SequencedOutput,
     SequencedOutputBatch, StorageError,
     memtable::Memtable,
-    record::{Bound, Record, Stream, Tail, Tails, Visitor},
+    record::{Bound, DELTA_MARK, Record, Stream, Tail, Tails, Visitor},
     segment::{Access, Segment, SegmentReader, Stage, count_bases, read_tails},
 };
+
+/// The number of small deltas in one result, for the read-ahead.
+const EXPECTED_DELTA_COUNT: u64 = 4096;
 
 /// `segments` followed by `memtables`. Each of them is a source.
 pub(crate) struct RecordSources<'a> {
@@ -115,6 +119,9 @@ impl RecordSources<'_> {
                     Ok(false)
                 })?;
                 Ok(ReadResult::Bytes(content))
+            }
+            Query::Deltas { workload, after, through } => {
+                self.read_deltas(workload, (after, through), max_bytes)
             }
             Query::OutputsBySequence { from, limit } => self.read_sequences(from.0, limit),
             Query::FirstUnexpired { workload, from, expiry } => {
@@ -228,6 +235,25 @@ impl RecordSources<'_> {
         let decode = |record: &Record<'_>| decode_stored(record.payload);
         self.find_record(workload.0, Stream::Snapshots, Bound::Key(offset), decode)
             .map(ReadResult::Snapshot)
+    }
+
+    fn read_deltas(
+        &self,
+        workload: WorkloadIndex,
+        (after, through): (InputOffset, InputOffset),
+        max_bytes: usize,
+    ) -> Result<ReadResult, StorageError> {
+        let (mut batch, mut result) = (DeltaBatch::default(), Ok(()));
+        let bound = Bound::Order(after.0.saturating_add(1));
+        let max_count = through.0.saturating_sub(after.0).min(EXPECTED_DELTA_COUNT) as u32;
+        self.scan_workload(workload.0, Stream::Chunks, bound, max_count, &mut |record| {
+            if record.id.order <= through.0 && record.sequence == u64::from(DELTA_MARK) {
+                result = decode_stored(record.payload).map(|delta| batch.push(&delta));
+            }
+            record.id.order < through.0 && result.is_ok() && batch.get_size_bytes() < max_bytes
+        })?;
+        result.map_err(StorageError::Malformed)?;
+        Ok(ReadResult::Deltas(batch))
     }
 
     fn read_outputs(

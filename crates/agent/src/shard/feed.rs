@@ -123,7 +123,7 @@ fn handle_item(scope: &mut Scope<'_>, slots: &mut Slots, queues: &mut Queues, it
             slot.request_snapshot();
             slot
         }
-        FeedItem::Delta { .. } | FeedItem::DeltaUnlinked(_) => return,
+        FeedItem::Delta { .. } | FeedItem::SnapshotDue(_) => return,
         FeedItem::Probe => return scope.port.is_report_due = true,
         FeedItem::Query(query) => {
             scope.port.is_report_due = true;

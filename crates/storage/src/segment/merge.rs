@@ -25,8 +25,8 @@ pub(crate) fn merge_segments(
     let directory = last.file.get_directory();
     let config = &directory.storage.config;
     let selection = if stage == Stage::Final {
-        let previous_tails = read_all_tails(previous)?;
-        Selection::select_for_thinning(segments, &previous_tails, config.max_thinned_gap_inputs)?
+        let tails = (&read_all_tails(previous)?[..], &read_all_tails(history)?[..]);
+        Selection::select_for_thinning(segments, tails, config.max_thinned_gap_inputs)?
     } else {
         Selection::default()
     };
@@ -269,7 +269,7 @@ impl TableCursor<'_> {
                     break;
                 }
                 (self.block_position, self.codec) = (self.block.len() - remainder.len(), codec);
-                if keys.intersects(record.id.key, record.id.key) {
+                if keys.keeps_any(record.id.key, record.id) {
                     writer.append_record(&record)?;
                 }
             }

@@ -4,6 +4,7 @@
 //!
 //! A snapshot references only chunks of its workload's previous snapshot and chunks appended after
 //! that snapshot. So the chunks of one snapshot and all later chunks serve every later snapshot.
+//! The deltas that end after a snapshot can precede its chunks, and are kept by their `order`.
 
 use hashbrown::HashMap;
 use tailfold_protocol::{
@@ -14,7 +15,7 @@ use tailfold_protocol::{
 use super::{Access, BlockEntry, Segment, SegmentReader};
 use crate::{
     StorageError,
-    record::{Record, RecordId, Stream, Tails, get_tail},
+    record::{Record, RecordId, Stream, Tail, Tails, get_tail},
 };
 
 /// Thinning keeps at least one of this many consecutive snapshots. Agents space snapshots by
@@ -65,18 +66,27 @@ impl SnapshotReferences {
 pub(super) struct KeySet {
     listed: Vec<u64>,
     start: u64,
+    /// The records with a greater `order` are kept whatever their key.
+    last_dropped_order: Option<u64>,
 }
 
 impl KeySet {
     fn new(listed: impl IntoIterator<Item = u64>, start: u64) -> Self {
         let mut listed: Vec<_> = listed.into_iter().collect();
         listed.sort_unstable();
-        Self { listed, start }
+        Self { listed, start, last_dropped_order: None }
+    }
+
+    /// Returns whether a record is kept among those from the key `first` to the record `last`.
+    #[inline]
+    pub fn keeps_any(&self, first: u64, last: RecordId) -> bool {
+        self.intersects(first, last.key)
+            || self.last_dropped_order.is_some_and(|order| last.order > order)
     }
 
     /// Returns whether the set contains a key in `first..=last`.
     #[inline]
-    pub fn intersects(&self, first: u64, last: u64) -> bool {
+    fn intersects(&self, first: u64, last: u64) -> bool {
         let find_listed = || self.listed.get(self.listed.partition_point(|&key| key < first));
         last >= self.start || find_listed().is_some_and(|&key| key <= last)
     }
@@ -112,13 +122,16 @@ impl Selection {
         outputs
     }
 
-    /// Keeps one snapshot of each workload, its chunks, and all later inputs, chunks and snapshots.
+    /// Keeps one snapshot of each workload, its chunks, and all later inputs, chunks, deltas and snapshots.
     pub fn select_from_snapshots(
         snapshots: impl IntoIterator<Item = (u32, SnapshotReferences)>,
     ) -> Self {
         let select_keys = |snapshot: SnapshotReferences| {
             let offsets = KeySet::new([], snapshot.next_input_offset);
-            let chunks = KeySet::new(snapshot.chunk_offsets, snapshot.chunk_tail);
+            let chunks = KeySet {
+                last_dropped_order: Some(snapshot.next_input_offset),
+                ..KeySet::new(snapshot.chunk_offsets, snapshot.chunk_tail)
+            };
             [offsets.clone(), KeySet::default(), chunks, offsets]
         };
         Self(
@@ -131,14 +144,22 @@ impl Selection {
     }
 
     /// Keeps all inputs, each workload's last snapshot in `segments`, and enough of the others
-    /// that no new gap exceeds `max_gap_inputs`. `previous_tails` precede `segments`.
+    /// that no new gap exceeds `max_gap_inputs`. The tails precede and end `segments`.
+    ///
+    /// A workload with deltas keeps everything. Its snapshots are already as far apart as their size
+    /// warrants, and a past state needs the deltas between them.
     pub(super) fn select_for_thinning(
         segments: &[Segment],
-        previous_tails: &[Tails],
+        (previous_tails, tails): (&[Tails], &[Tails]),
         max_gap_inputs: u64,
     ) -> Result<Self, StorageError> {
         let select_keys = |workload: u32, snapshots: &[SnapshotReferences]| {
-            let Some(last) = snapshots.last() else { return Default::default() };
+            let get_delta_end =
+                |tails| get_tail(tails, workload, Stream::Chunks).order_end.saturating_sub(1);
+            let has_deltas = get_delta_end(tails) > get_delta_end(previous_tails);
+            let Some(last) = snapshots.last().filter(|_| !has_deltas) else {
+                return Default::default();
+            };
             let previous_tail = get_tail(previous_tails, workload, Stream::Snapshots);
             let (mut kept_offset, mut dropped_count) = (previous_tail.key_end.saturating_sub(1), 0);
             let mut kept = vec![last];
@@ -189,12 +210,15 @@ impl Selection {
             } else {
                 get_tail(previous_tails, workload, stream).key_end
             };
-            let end = if workload == entry.last.workload {
-                entry.last.key + 1
+            let Tail { key_end, order_end } = if workload == entry.last.workload {
+                Tail { key_end: entry.last.key + 1, order_end: entry.last.order + 1 }
             } else {
-                get_tail(tails, workload, stream).key_end
+                get_tail(tails, workload, stream)
             };
-            first < end && self.get_keys(workload, stream).intersects(first, end - 1)
+            first < key_end && {
+                let last = RecordId { workload, key: key_end - 1, order: order_end - 1 };
+                self.get_keys(workload, stream).keeps_any(first, last)
+            }
         })
     }
 }

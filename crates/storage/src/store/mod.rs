@@ -37,6 +37,7 @@ pub use plan::ReadPlan;
 use tailfold_protocol::{
     ChunkOffset, Digest, LogIndex, OutputSequence, Timestamp, WorkloadIndex,
     codec::{encode_into, encode_stored},
+    delta::Delta,
     records::{InputRecord, OutputBody, OutputRecord},
     step::SnapshotRecord,
     version::FormatVersion,
@@ -50,7 +51,7 @@ use crate::{
     file::Directory,
     manifest::{Manifest, Times},
     memtable::Memtable,
-    record::{RecordId, Stream, Tails},
+    record::{DELTA_MARK, RecordId, Stream, Tails},
     segment::count_bases,
     tail_table::TailTable,
 };
@@ -144,11 +145,21 @@ impl GroupStore {
     }
 
     pub fn append_chunk(&mut self, workload: WorkloadIndex, offset: ChunkOffset, data: &[u8]) {
-        self.append_bytes(
-            Stream::Chunks,
-            RecordId { workload: workload.0, key: offset.0, order: 0 },
-            data,
-        );
+        let order = self.get_tails(workload.0)[Stream::Chunks as usize].order_end.saturating_sub(1);
+        let id = RecordId { workload: workload.0, key: offset.0, order };
+        self.append_bytes(Stream::Chunks, id, 0, data);
+    }
+
+    /// `delta` takes the chunk offset `offset`, and must end after the workload's previous one.
+    pub fn append_delta(
+        &mut self,
+        workload: WorkloadIndex,
+        offset: ChunkOffset,
+        delta: &Delta<'_>,
+    ) {
+        let order = delta.end.next_input_offset.0;
+        let id = RecordId { workload: workload.0, key: offset.0, order };
+        self.append_bytes(Stream::Chunks, id, DELTA_MARK, &encode_stored(delta));
     }
 
     /// `record` must follow the workload's previous snapshot, and may reference only that
@@ -159,7 +170,7 @@ impl GroupStore {
             key: record.manifest.position.next_input_offset.0,
             order: self.get_tails(workload.0)[Stream::Chunks as usize].key_end,
         };
-        self.append_bytes(Stream::Snapshots, id, &encode_stored(record));
+        self.append_bytes(Stream::Snapshots, id, 0, &encode_stored(record));
     }
 
     /// Blobs are never trimmed.
@@ -335,10 +346,10 @@ impl GroupStore {
     }
 
     #[inline]
-    fn append_bytes(&mut self, stream: Stream, id: RecordId, payload: &[u8]) {
+    fn append_bytes(&mut self, stream: Stream, id: RecordId, mark: u16, payload: &[u8]) {
         let get_tails = || get_sealed_tails(&self.sealed, &self.flushed_tails, id.workload);
         let write_payload = |page: &mut Vec<u8>| page.extend_from_slice(payload);
-        self.active.append_record(stream, id, (payload.len(), 0), get_tails, write_payload);
+        self.active.append_record(stream, id, (payload.len(), mark), get_tails, write_payload);
     }
 
     fn get_tails(&self, workload: u32) -> Tails {

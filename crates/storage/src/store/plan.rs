@@ -92,6 +92,9 @@ impl GroupStore {
             }
             Query::SnapshotAtOrAfter { offset, .. } => (Stream::Snapshots, Bound::Key(offset.0)),
             Query::Chunk { offset, .. } => (Stream::Chunks, Bound::Key(offset.0)),
+            Query::Deltas { after, .. } => {
+                (Stream::Chunks, Bound::Order(after.0.saturating_add(1)))
+            }
             Query::OutputsBySequence { from, .. } => {
                 return from.0 < self.manifest.get_output_tail();
             }

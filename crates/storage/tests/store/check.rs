@@ -27,6 +27,7 @@ pub fn check_replica(replica: &Replica, model: &Model) -> CheckResult {
             first_offset <= expired.map_or(0, get_snapshot_offset),
             "needed inputs were trimmed"
         );
+        checker.check_deltas(first_offset)?;
         checker.check_times()?;
         checker.check_outputs()?;
         checker.check_expiry()?;
@@ -41,7 +42,7 @@ pub fn check_replica(replica: &Replica, model: &Model) -> CheckResult {
     Ok(())
 }
 
-/// Reads each workload's latest snapshot, its chunks and the later inputs.
+/// Reads each workload's latest snapshot, its chunks and the later deltas and inputs.
 pub fn check_takeover(replica: &Replica, model: &Model) -> CheckResult {
     for checker in list_checkers(replica, model) {
         let snapshot = checker.read_snapshot_before(u64::MAX)?;
@@ -49,6 +50,7 @@ pub fn check_takeover(replica: &Replica, model: &Model) -> CheckResult {
         snapshot.iter().try_for_each(|snapshot| checker.check_chunks(snapshot))?;
         let offset = snapshot.as_ref().map_or(0, get_snapshot_offset);
         assert_eq!(checker.check_inputs(offset)?, offset);
+        checker.check_deltas(offset)?;
     }
     Ok(())
 }
@@ -112,6 +114,27 @@ impl WorkloadChecker<'_> {
             }
             Ok(batch.iter().count())
         })
+    }
+
+    /// Requires every delta that ends after `start`.
+    fn check_deltas(&self, start: u64) -> CheckResult {
+        let mut after = InputOffset(start);
+        let mut expected = self
+            .expected
+            .list_deltas()
+            .filter(|delta| delta.end.next_input_offset.0 > start)
+            .peekable();
+        while let Some(next) = expected.peek() {
+            let through = next.end.next_input_offset + [0, 9, 1000][after.0 as usize % 3];
+            let query = Query::Deltas { workload: self.workload, after, through };
+            let ReadResult::Deltas(batch) = self.replica.read(query)? else { panic!("{query:?}") };
+            assert!(!batch.is_empty(), "{query:?}");
+            for delta in batch.iter().map(Result::unwrap) {
+                after = delta.end.next_input_offset;
+                assert!(after <= through && Some(delta) == expected.next(), "{query:?}: {delta:?}");
+            }
+        }
+        Ok(())
     }
 
     fn check_expiry(&self) -> CheckResult {

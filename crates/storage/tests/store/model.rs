@@ -1,12 +1,13 @@
 //! A random log of store operations, and the answers that a store must give after applying it.
 
-use std::{collections::BTreeMap, time::Duration};
+use std::{collections::BTreeMap, ops::Range, time::Duration};
 
 use bytes::Bytes;
 use rand::{RngExt, SeedableRng, rngs::SmallRng};
 use tailfold_protocol::{
     ChunkOffset, DeploymentId, Digest, InputOffset, LogIndex, OutputOffset, OutputSequence, Term,
     Timestamp, WorkloadIndex,
+    delta::Delta,
     records::{InputRecord, OutputBody, OutputRecord},
     step::{Position, SnapshotManifest, SnapshotRecord},
     version::FormatVersion,
@@ -41,12 +42,24 @@ pub struct Workload {
     pub outputs: Vec<Output>,
     pub chunks: Vec<Vec<u8>>,
     pub snapshots: Vec<SnapshotRecord>,
+    /// The range of input offsets of each delta, by the index of its changes in `chunks`.
+    deltas: BTreeMap<usize, Range<u64>>,
     processed_count: u64,
     /// The chunks that the next snapshot may reference.
     usable_chunks: Vec<ChunkOffset>,
 }
 
 impl Workload {
+    fn find_delta(&self, chunk_index: usize) -> Option<Delta<'_>> {
+        let &Range { start, end } = self.deltas.get(&chunk_index)?;
+        let changes = &self.chunks[chunk_index];
+        Some(Delta { start: InputOffset(start), end: create_position(end), changes })
+    }
+
+    pub fn list_deltas(&self) -> impl Iterator<Item = Delta<'_>> {
+        self.deltas.keys().filter_map(|index| self.find_delta(*index))
+    }
+
     pub fn get_input(&self, offset: u64) -> InputRecord<'_> {
         let input = &self.inputs[offset as usize];
         InputRecord {
@@ -127,7 +140,7 @@ impl Model {
     }
 
     /// Low workload indexes are hot, and high ones are mostly dormant. The inputs of workload 3
-    /// are never processed.
+    /// are never processed. The steps of every sixth workload have deltas.
     pub fn append_random_entries(&mut self, entry_count: usize) {
         for _ in 0..entry_count {
             self.time.0 += self.random.random_range(0..3) * 100_000;
@@ -184,7 +197,11 @@ impl Model {
                 }
                 Operation::Chunk(workload, offset) => {
                     let (id, workload) = get_workload(workload);
-                    store.append_chunk(id, ChunkOffset(offset as u64), &workload.chunks[offset]);
+                    let chunk_offset = ChunkOffset(offset as u64);
+                    match workload.find_delta(offset) {
+                        Some(delta) => store.append_delta(id, chunk_offset, &delta),
+                        None => store.append_chunk(id, chunk_offset, &workload.chunks[offset]),
+                    }
                 }
                 Operation::Snapshot(workload, index) => {
                     let (id, workload) = get_workload(workload);
@@ -254,6 +271,12 @@ impl Model {
         let offsets =
             self.workloads[index].processed_count..self.workloads[index].inputs.len() as u64;
         self.workloads[index].processed_count = offsets.end;
+        if index % 6 == 4 && !offsets.is_empty() {
+            let workload = &mut self.workloads[index];
+            operations.push(Operation::Chunk(index, workload.chunks.len()));
+            workload.deltas.insert(workload.chunks.len(), offsets.clone());
+            workload.chunks.push(offsets.end.to_le_bytes().into());
+        }
         for input_offset in offsets {
             for _ in 0..self.random.random_range(0..3) {
                 let (sequence, data) = (self.sequences.len() as u64, self.generate_data());
@@ -277,15 +300,9 @@ impl Model {
             return;
         }
         workload.usable_chunks.retain(|_| self.random.random_ratio(3, 4));
-        let position = Position {
-            timer_count: 0,
-            next_input_offset: InputOffset(
-                self.random.random_range(previous_offset..workload.processed_count) + 1,
-            ),
-            output_tail: OutputOffset(0),
-            chain_hash: Digest::default(),
-            deployment: DeploymentId(1),
-        };
+        let position = create_position(
+            self.random.random_range(previous_offset..workload.processed_count) + 1,
+        );
         let manifest = SnapshotManifest {
             position,
             running_deployment: DeploymentId(1),
@@ -300,6 +317,16 @@ impl Model {
             size_bytes: 0,
             committed_at: self.time,
         });
+    }
+}
+
+fn create_position(offset: u64) -> Position {
+    Position {
+        timer_count: 0,
+        next_input_offset: InputOffset(offset),
+        output_tail: OutputOffset(0),
+        chain_hash: Digest::default(),
+        deployment: DeploymentId(1),
     }
 }
 
