@@ -10,6 +10,7 @@ mod backlogs;
 
 mod config;
 mod connector;
+mod deltas;
 mod detector;
 mod dormancy;
 mod fragmentation;
@@ -52,6 +53,7 @@ use tailfold_storage::GroupStore;
 use self::{
     agent_table::{AgentTable, LinkIndex},
     connector::AgentConnector,
+    deltas::DeltaAnnouncer,
     detector::FailureDetector,
     dormancy::DormancyScanner,
     fragmentation::FragmentationScanner,
@@ -134,6 +136,7 @@ pub struct Dispatcher {
     dormancy_scanner: DormancyScanner,
     fragmentation_scanner: FragmentationScanner,
     restore_reader: RestoreReader,
+    delta_announcer: DeltaAnnouncer,
 
     proposed_placement: Placement,
     next_tick_at: MonotonicTime,
@@ -174,6 +177,7 @@ impl Dispatcher {
             dormancy_scanner: DormancyScanner::default(),
             fragmentation_scanner: FragmentationScanner::default(),
             restore_reader: RestoreReader::default(),
+            delta_announcer: DeltaAnnouncer::default(),
 
             proposed_placement: state.placement.clone(),
             next_tick_at: now,
@@ -209,7 +213,14 @@ impl Dispatcher {
                     self.handle_report(context.now.monotonic, shard, link, report);
                 }
             }
-            AgentMessage::HistoryRequest { workload, from, end, limit_bytes, is_bulk, .. } => {
+            AgentMessage::HistoryRequest {
+                workload,
+                from,
+                end,
+                limit_bytes,
+                is_bulk,
+                accepts_deltas,
+            } => {
                 let end = end.min(self.router.get_input_tail(shard.state, workload));
                 let accepts_timer_snapshot =
                     from.is_none() && self.router.offer_timer_snapshot(shard.state, workload);
@@ -221,6 +232,7 @@ impl Dispatcher {
                     limit_bytes,
                     is_bulk,
                     accepts_timer_snapshot,
+                    accepts_deltas,
                 };
                 let workload = shard.state.get_workload(workload);
                 self.restore_reader.start_read(context, shard.store, workload, request);

@@ -1,15 +1,16 @@
-//! Answers agents' requests for a workload's snapshot and inputs from the shard's store.
+//! Answers agents' requests for a workload's snapshot, deltas and inputs from the shard's store.
 //!
 //! The store holds committed records only, and those never change, so no read barrier is needed.
 //!
 //! A live request has a job of its own. An application's bulk requests of one poll share a job in a
 //! separate pool, which reads them in the order of the store's blocks.
 
-use std::collections::BTreeMap;
+use std::{collections::BTreeMap, ops::Range};
 
 use tailfold_protocol::{
     AppId, ConnectionId, Error, InputOffset, WorkloadIndex,
     agent::{AgentMessage, RestoreData},
+    delta::DeltaBatch,
     machine::JobClass,
     message::Message,
 };
@@ -34,6 +35,7 @@ pub(crate) struct RestoreRequest {
     pub limit_bytes: u32,
     pub is_bulk: bool,
     pub accepts_timer_snapshot: bool,
+    pub accepts_deltas: bool,
 }
 
 struct PendingRead {
@@ -43,6 +45,8 @@ struct PendingRead {
     /// The offset of the latest snapshot. Earlier inputs can be in an unreachable archive.
     snapshot_offset: InputOffset,
     next_offset: InputOffset,
+    /// The ends of the deltas that remain to be read lie after its start and at or before its end.
+    delta_range: Range<InputOffset>,
     restore_data: Box<RestoreData>,
 }
 
@@ -93,13 +97,19 @@ impl RestoreReader {
             None => request.from.unwrap_or_default(),
         };
         request.end = request.end.min(workload.input_tail);
+        let chain = snapshots.delta_chain.as_ref().filter(|_| request.accepts_deltas);
+        let delta_range = chain.map_or_else(Range::default, |chain| {
+            chain.skip_distrusted(InputOffset(0))..chain.get_restorable_offset()
+        });
+        let deltas = chain.map(|_| DeltaBatch::default());
         let read = PendingRead {
+            delta_range,
             app: workload.app,
             request,
             needs_snapshot,
             snapshot_offset: snapshots.latest_offset,
             next_offset,
-            restore_data: Box::new(RestoreData { snapshot, ..RestoreData::default() }),
+            restore_data: Box::new(RestoreData { snapshot, deltas, ..RestoreData::default() }),
         };
         self.continue_read(context, store, read);
     }
@@ -117,9 +127,16 @@ impl RestoreReader {
             match result.and_then(|result| read.record_result(result)) {
                 Ok(()) => self.continue_read(context, store, read),
                 Err(_) if !read.needs_snapshot && read.next_offset < read.snapshot_offset => {
-                    let (next_offset, restore_data) = (read.snapshot_offset, Box::default());
+                    let deltas = read.restore_data.deltas.map(|_| DeltaBatch::default());
+                    let restore_data = Box::new(RestoreData { deltas, ..RestoreData::default() });
+                    let next_offset = read.snapshot_offset;
                     let read =
                         PendingRead { needs_snapshot: true, next_offset, restore_data, ..read };
+                    self.continue_read(context, store, read);
+                }
+                // The inputs replace deltas that cannot be read.
+                Err(_) if matches!(read.build_next_query(), Some(Query::Deltas { .. })) => {
+                    read.delta_range = Range::default();
                     self.continue_read(context, store, read);
                 }
                 Err(error) => send_restore_data(context, &read.request, Err(error)),
@@ -158,6 +175,16 @@ impl PendingRead {
             _ => {}
         }
         let limit_bytes = MAX_RESTORE_INPUT_BYTES.min(self.request.limit_bytes as usize);
+        let Range { start, end: through } = self.delta_range;
+        let after = start.max(self.next_offset);
+        if after < through {
+            let size_bytes = restore_data.deltas.as_ref().map_or(0, DeltaBatch::get_size_bytes);
+            return (size_bytes < limit_bytes).then_some(Query::Deltas {
+                workload,
+                after,
+                through,
+            });
+        }
         let missing_bytes = limit_bytes.saturating_sub(restore_data.inputs.get_size_bytes());
         let missing_count = self.request.end.0.saturating_sub(self.next_offset.0);
         // The store limits reads by count. A typical record has at least 128 bytes.
@@ -173,6 +200,11 @@ impl PendingRead {
                 self.restore_data.snapshot = Some(snapshot);
             }
             ReadResult::Bytes(Some(chunk)) => self.restore_data.chunks.push(chunk),
+            ReadResult::Deltas(page) => {
+                let deltas = self.restore_data.deltas.get_or_insert_default();
+                let page_end = deltas.extend_chain(&page, &mut self.next_offset);
+                self.delta_range.start = page_end.unwrap_or(self.delta_range.end);
+            }
             ReadResult::Inputs(inputs) if !inputs.is_empty() => {
                 self.next_offset = self.next_offset + inputs.iter().count() as u64;
                 self.restore_data.inputs.0.extend_from_slice(&inputs.0);

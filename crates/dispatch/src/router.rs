@@ -16,6 +16,7 @@ use crate::{
     WorkloadMap,
     agent_table::{AgentTable, LinkIndex},
     backlogs::Backlogs,
+    deltas::build_delta_item,
     link::Urgency,
     route::Route,
 };
@@ -152,6 +153,9 @@ impl Router {
         let route = self.routes.get_route(&self.agent_table, index);
         for feed in &mut route.feeds {
             let is_author = self.agent_table.get_link(feed.link).node == agent;
+            if is_committed && let Some(item) = build_delta_item(step, workload, is_author) {
+                feed.push_item(&mut self.agent_table, index, &item, Urgency::Piggyback);
+            }
             let (item, urgency) = match (is_committed, is_author) {
                 (true, true) => {
                     let Position { next_input_offset, timer_count, .. } = position;
@@ -163,7 +167,7 @@ impl Router {
                 (true, false) => {
                     // The owner takes the snapshots among timers.
                     let is_snapshot_point = step.is_snapshot_point && position.timer_count == 0;
-                    let is_tracked = false;
+                    let is_tracked = step.delta.is_tracked();
                     let item = FeedItem::Progress {
                         workload: index,
                         position,

@@ -72,6 +72,8 @@ impl Dispatcher {
         for link in agent_table.links.iter_mut().filter(|link| link.is_connected()) {
             link.channel.send_deployments(context, &state.deployments);
         }
+        let connections = agent_table.links.iter().filter_map(|link| link.channel.connection);
+        self.delta_announcer.announce_deltas(context, state, connections);
         let is_outage = needs_agent
             && !agent_table
                 .links
