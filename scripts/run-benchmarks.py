@@ -78,7 +78,25 @@ POLICY_LOADS = {
     "large-state": f"{FLEET} --fault freeze-agent --fault-duration 3s {LARGE_STATE}",
     "overload": "--rate 8000000 --agents 12",
 }
+# For a machine with 32 cores. `--options` replaces any of these.
+SCORERS = "--profile fleet --agent-cores 8-31 --duration 1m"
+SCORER_CASES = {
+    "events": "--fault all-events",
+    "70": "--utilization 70",
+    "85": "--utilization 85",
+    "from-idle": "--utilization 70 --idle 15s --warmup 0s --duration 10s",
+    "slow-agent": "--utilization 70 --fault throttle-agent",
+    "freeze": "--utilization 70 --fault freeze-agent",
+    "kill-third": "--fault kill-third-of-agents",
+    "zone": "--fault freeze-zone",
+    "hot-shard": "--utilization 70 --hot-shard-share 0.75",
+    "oversized-key": "--utilization 70 --oversized-key-cores 2",
+    "join": "--utilization 70 --agents 20 --fault add-agents",
+    "restarts": "--utilization 70 --fault restart-agents",
+    "deploy": "--utilization 70 --fault deploy",
+}
 CASES = {
+    **{f"fleet/{name}": f"{SCORERS} --fault none {case}" for name, case in SCORER_CASES.items()},
     **{f"load/{rate}k": f"--rate {rate * 1000} --agents 12" for rate in LOAD_RATES},
     **{
         f"saturation/{rate}k": f"--rate {rate * 1000} --agents 12 --duration 2m"
@@ -144,9 +162,15 @@ CASES = {
 }
 
 
+def merge_options(text: str) -> list[str]:
+    """Returns the words of `text`, with only the last occurrence of each option."""
+    options = {option.split()[0]: option for option in f" {text}".split(" --")[1:]}
+    return [word for option in options.values() for word in f"--{option}".split()]
+
+
 def run_case(name: str, arguments: argparse.Namespace) -> Report | None:
     """Returns the report of one run, also if it has violations, or `None` if the run failed."""
-    options = CASES[name].split()
+    options = merge_options(f"{CASES[name]} {arguments.options}")
     for option, value in [
         ("--duration", arguments.duration),
         ("--fault-duration", arguments.fault_duration),
@@ -181,7 +205,9 @@ def format_summary(report: Report) -> str:
 
     def format_values(*values: float | None) -> str:
         return "/".join(
-            "-" if value is None else f"{round(value, 1 if value < 100 else 0):.10g}"
+            "-"
+            if value is None
+            else f"{round(value, 3 if value < 2 else 1 if value < 100 else 0):.10g}"
             for value in values
         )
 
@@ -195,7 +221,13 @@ def format_summary(report: Report) -> str:
         "events": [report[f"{event}_count"] for event in ("election", "move", "hedge")],
     }
     disturbance, neighbor = report.get("disturbance"), report.get("neighbor")
-    if not disturbance:
+    if resources := report.get("resources"):
+        fields["late%"] = [100 * (1 - report["on_time_share"])]
+        fields["ms"] = [*get_percentiles(report["latency_ms"]), report["latency_ms"]["max"]]
+        fields["busy%"] = [100 * resources["by_role"]["agent"]["utilization"]]
+        fields["folds"] = [resources["folds_per_input"]]
+        fields["bytes"] = [resources["by_role"]["log"]["written_bytes_per_input"]]
+    elif not disturbance:
         fields["ms"] = get_percentiles(report["latency_ms"])
         fields["cpu"] = [report["cpu_s_per_million"]]
         fields["bytes"] = [report.get("written_bytes_per_input")]
@@ -250,6 +282,7 @@ def get_recovery_ms(report: Report) -> float:
 
 LOAD_COLUMNS: list[Column] = [
     ("Inputs/s", 0, lambda report: report["inputs_per_s"]),
+    ("On time %", 3, lambda report: 100 * report.get("on_time_share", math.nan)),
     ("p50 ms", 2, lambda report: report["latency_ms"]["p50"]),
     ("p99 ms", 1, lambda report: report["latency_ms"]["p99"]),
     ("p99.9 ms", 1, lambda report: report["latency_ms"]["p999"]),
@@ -359,6 +392,7 @@ def main() -> None:
     parser.add_argument("--duration", default="20s")
     for option in ("--fault-duration", "--warmup", "--librdkafka"):
         parser.add_argument(option, help="passed to `bench`, unless the case sets it")
+    parser.add_argument("--options", default="", help="replace or extend those of each case")
     parser.add_argument("--timeout", default="1h", help="for each run, such as 90s")
     parser.add_argument("--time-limit-s", type=float, default=math.inf, help="skips later runs")
     parser.add_argument("--summary", action="store_true", help="prints a line for each run")

@@ -6,6 +6,7 @@ use std::{
     collections::BTreeSet,
     fmt::Write,
     fs,
+    net::SocketAddr,
     path::{Path, PathBuf},
     time::Duration,
 };
@@ -23,8 +24,12 @@ use tempfile::TempDir;
 use tokio::task::block_in_place;
 
 use crate::{
-    cores::CoreList, faults::proxy::ProxyNetwork, gateway_client::GatewayClient, guests::Guest,
-    http_connection::HttpConnection, load::options::ClusterOptions,
+    cores::CoreList,
+    faults::{proxy::ProxyNetwork, throttle::Throttle},
+    gateway_client::GatewayClient,
+    guests::Guest,
+    http_connection::HttpConnection,
+    load::options::ClusterOptions,
 };
 
 /// How long the load retries a request. It outlasts any outage that a run should survive.
@@ -36,6 +41,8 @@ const LOG_TAIL_LINES: usize = 15;
 pub struct ClusterAccess {
     pub client_config: ClientConfig,
     pub gateway_urls: Vec<String>,
+    /// The path from which `client_config` was loaded.
+    pub directory: PathBuf,
 }
 
 impl ClusterAccess {
@@ -143,6 +150,9 @@ impl PeriodicStall {
 /// Dropping it kills the nodes and deletes a temporary directory.
 pub struct ManagedCluster {
     pub network: ProxyNetwork,
+    pub throttle: Throttle,
+    /// The cores of `--agent-cores`, or 0.
+    pub agent_core_count: usize,
     local: Mutex<LocalCluster>,
     client_config: ClientConfig,
     requirements: FaultRequirements,
@@ -173,8 +183,11 @@ impl ManagedCluster {
             agent_cores.len()
         );
         options.agent_cores.iter().try_for_each(CoreList::reserve_cores)?;
-        let local_options =
+        let mut local_options =
             LocalOptions { agent_cores: agent_cores.to_vec(), ..options.to_local_options(binary) };
+        if options.has_all_metrics {
+            local_options.metrics_nodes_per_role = u32::MAX;
+        }
         let mut local = LocalCluster::open(&path, local_options)?;
         let mut client_config = local.get_client_config();
         let nodes =
@@ -207,6 +220,8 @@ impl ManagedCluster {
         let local = Mutex::new(local);
         let cluster = Self {
             network,
+            throttle: Throttle::default(),
+            agent_core_count: agent_cores.len(),
             local,
             client_config,
             requirements,
@@ -222,7 +237,11 @@ impl ManagedCluster {
         let nodes = self.local.lock().describe_cluster().nodes;
         let gateways = nodes.iter().filter(|node| node.role == Role::Gateway);
         let gateway_urls = gateways.map(|node| format!("http://{}", node.address)).collect();
-        ClusterAccess { client_config: self.client_config.clone(), gateway_urls }
+        ClusterAccess {
+            client_config: self.client_config.clone(),
+            gateway_urls,
+            directory: self.get_path(),
+        }
     }
 
     pub fn get_path(&self) -> PathBuf {
@@ -231,25 +250,36 @@ impl ManagedCluster {
 
     /// Creates, registers and starts a node. Its connections use no proxy.
     pub fn add_node(&self, role: Role) -> anyhow::Result<NodeId> {
-        Ok(block_in_place(|| self.local.lock().add_node(role))?)
+        let node = block_in_place(|| self.local.lock().add_node(role))?;
+        self.attach_throttle(node)?;
+        Ok(node)
     }
 
     pub fn list_nodes(&self, role: Role) -> Vec<NodeId> {
         self.local.lock().list_nodes(role)
     }
 
+    /// Returns each running node with its pid.
+    pub fn list_pids(&self) -> Vec<(NodeId, u32)> {
+        self.local.lock().list_pids()
+    }
+
     /// Returns the role and the pid of each running node.
     pub fn list_processes(&self) -> Vec<(Role, u32)> {
-        self.local.lock().list_pids().into_iter().map(|(node, pid)| (node.role, pid)).collect()
+        self.list_pids().into_iter().map(|(node, pid)| (node.role, pid)).collect()
     }
 
     pub fn get_data_directory(&self, node: NodeId) -> anyhow::Result<PathBuf> {
         Ok(self.local.lock().get_config(node)?.data_dir.clone())
     }
 
+    pub fn get_metrics_address(&self, node: NodeId) -> Option<SocketAddr> {
+        self.local.lock().get_config(node).ok()?.metrics_address
+    }
+
     /// Returns the Prometheus metrics of `node`.
     pub async fn fetch_metrics(&self, node: NodeId) -> anyhow::Result<String> {
-        let Some(address) = self.local.lock().get_config(node)?.metrics_address else {
+        let Some(address) = self.get_metrics_address(node) else {
             bail!("{node} has no metrics_address");
         };
         let url = format!("http://{address}/metrics");
@@ -284,7 +314,15 @@ impl ManagedCluster {
                 fault_path.to_str().context("the path is not UTF-8")?,
             ));
         }
-        Ok(block_in_place(|| self.local.lock().start_node(node, &environment))?)
+        block_in_place(|| self.local.lock().start_node(node, &environment))?;
+        self.attach_throttle(node)
+    }
+
+    fn attach_throttle(&self, node: NodeId) -> anyhow::Result<()> {
+        // The lock keeps the process from being reaped.
+        let local = self.local.lock();
+        let process = local.list_pids().into_iter().find(|(other, _)| *other == node);
+        Ok(process.map_or(Ok(()), |(_, pid)| self.throttle.attach_process(node, pid))?)
     }
 
     /// Waits until every running node listens and every group has a leader.
@@ -293,6 +331,7 @@ impl ManagedCluster {
     }
 
     pub fn signal_nodes(&self, nodes: &[NodeId], signal: Signal) -> anyhow::Result<()> {
+        nodes.iter().for_each(|node| self.throttle.set_frozen(*node, signal == Signal::STOP));
         let local = self.local.lock();
         Ok(nodes.iter().try_for_each(|node| local.signal_node(*node, signal))?)
     }
@@ -392,7 +431,7 @@ impl ClusterOptions {
         settings.retention.audit_horizon =
             self.audit_horizon.unwrap_or(settings.retention.audit_horizon);
         if self.upgrade_from.is_some() {
-            settings.format_version = FormatVersion::V2;
+            settings.format_version = FormatVersion::V4;
         }
         settings.archive = self.archive_url.clone().map(|url| ArchiveConfig {
             url,

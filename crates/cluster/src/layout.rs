@@ -7,9 +7,6 @@ use tailfold_transport::NodeConfig;
 
 use crate::{ClusterError, ClusterSettings, NodeSpec, PortAllocator};
 
-/// Only this many nodes of each role serve metrics, since each needs a port and a thread.
-const METRICS_NODES_PER_ROLE: u32 = 12;
-
 /// The size and the settings of a [`crate::LocalCluster`].
 #[derive(Clone, Debug)]
 pub struct LocalOptions {
@@ -22,6 +19,8 @@ pub struct LocalOptions {
     pub agent_cores: Vec<usize>,
     /// The nodes of each role are assigned to this many zones in rotation.
     pub zone_count: u32,
+    /// Only this many nodes of each role serve metrics, since each needs a port and a thread.
+    pub metrics_nodes_per_role: u32,
     pub settings: ClusterSettings,
     /// The first gateway's port; the other nodes use the next free ones. `None` selects free ports.
     pub base_port: Option<u16>,
@@ -39,6 +38,7 @@ impl LocalOptions {
             gateway_count: 1,
             agent_cores: Vec::new(),
             zone_count: 3,
+            metrics_nodes_per_role: 12,
             settings: ClusterSettings::default(),
             base_port: None,
             environment: Vec::new(),
@@ -114,10 +114,11 @@ pub(crate) fn override_gateway_addresses(configs: &mut [NodeConfig]) -> Result<(
 /// Gives the first nodes of each role a metrics port that is free now.
 pub(crate) fn assign_metrics_ports(
     configs: &mut [NodeConfig],
+    nodes_per_role: u32,
     ports: &mut PortAllocator,
 ) -> Result<(), ClusterError> {
     for config in configs {
-        if config.id.role != Role::Client && config.id.index < METRICS_NODES_PER_ROLE {
+        if config.id.role != Role::Client && config.id.index < nodes_per_role {
             config.metrics_address = Some(ports.allocate_address()?);
             config.save()?;
         }

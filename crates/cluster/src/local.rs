@@ -118,7 +118,7 @@ impl LocalCluster {
         }
         configs.iter().for_each(|config| ports.exclude_address(&config.listen_address));
         override_gateway_addresses(&mut configs)?;
-        assign_metrics_ports(&mut configs, &mut ports)?;
+        assign_metrics_ports(&mut configs, options.metrics_nodes_per_role, &mut ports)?;
         let nodes = configs.into_iter().filter(|config| config.id.role != Role::Client);
         Ok(Self {
             nodes: nodes.map(|config| (config.id, NodeProcess::new(config))).collect(),
@@ -278,6 +278,8 @@ impl LocalCluster {
             }
         }
         config.save()?;
+        let nodes_per_role = self.options.metrics_nodes_per_role;
+        assign_metrics_ports(std::slice::from_mut(&mut config), nodes_per_role, &mut self.ports)?;
         self.nodes.insert(id, NodeProcess::new(config));
         self.start_node(id, &[])?;
         Ok(id)

@@ -2,6 +2,7 @@
 //!
 //! The listener has no authentication. Its series carry no key, payload or token.
 
+mod cpu_time;
 mod recorder;
 
 use std::{io, net::SocketAddr, sync::Arc, time::Duration};
@@ -18,6 +19,7 @@ use tailfold_protocol::Role;
 use tailfold_transport::{NodeConfig, bind_listener};
 use tokio::{net::TcpListener, sync::Semaphore};
 
+pub use crate::cpu_time::{CpuTimes, read_process_cpu_s};
 use crate::recorder::RECORDER;
 
 const MAX_CONNECTION_COUNT: usize = 256;
@@ -89,7 +91,9 @@ fn register_rare_counters() {
 
 /// Returns this process's series, followed by `extra_text`.
 pub fn render_metrics(extra_text: &str) -> Response {
-    ([(CONTENT_TYPE, prometheus::TEXT_FORMAT)], RECORDER.render_text() + extra_text).into_response()
+    let cpu_text = CpuTimes::read(std::process::id()).map(|times| times.render_text());
+    let text = RECORDER.render_text() + &cpu_text.unwrap_or_default() + extra_text;
+    ([(CONTENT_TYPE, prometheus::TEXT_FORMAT)], text).into_response()
 }
 
 fn check_readiness(role: Role) -> (StatusCode, String) {

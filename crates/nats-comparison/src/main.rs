@@ -97,7 +97,8 @@ async fn create_streams(
 }
 
 async fn run_jetstream(arguments: &Arguments, seed: u64) -> anyhow::Result<JetStreamReport> {
-    let LoadOptions { rate, warmup, duration, workloads, .. } = arguments.bench.load;
+    let load @ &LoadOptions { warmup, duration, .. } = &arguments.bench.load;
+    let (rate, workloads) = (load.get_rate(), load.get_workload_count());
     ensure!(arguments.streams <= workloads, "--streams must not exceed --workloads");
     let cluster = NatsCluster::start(&arguments.nats_server)?;
     let (publishers, version) = create_streams(arguments, &cluster, seed).await?;

@@ -269,9 +269,15 @@ impl Connection {
 
 /// Returns the number of bytes that the kernel accepted.
 fn send_bytes(socket: &OwnedFd, bytes: &[u8]) -> Result<usize, Errno> {
+    thread_local! {
+        static SENT_BYTES: metrics::Counter = metrics::counter!("tailfold_sent_bytes_total");
+    }
     match net::send(socket, bytes, SendFlags::NOSIGNAL) {
         Err(Errno::AGAIN | Errno::INTR) => Ok(0),
-        result => result,
+        result => result.inspect(|&size_bytes| {
+            // A connection can close while its thread's locals are being destroyed.
+            _ = SENT_BYTES.try_with(|counter| counter.increment(size_bytes as u64));
+        }),
     }
 }
 

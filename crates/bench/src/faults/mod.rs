@@ -2,6 +2,7 @@
 
 pub mod proxy;
 pub mod shaper;
+pub mod throttle;
 mod upgrade;
 
 use std::time::Duration;
@@ -23,6 +24,19 @@ const FLAPPING_CYCLE: [Duration; 2] = [Duration::from_secs(1), Duration::from_se
 /// The measured time that a fault without a duration adds before the recovery time.
 const INSTANT_FAULT_DURATION: Duration = Duration::from_secs(5);
 
+/// The fraction of its speed that a throttled agent keeps.
+const THROTTLED_SPEED: f64 = 0.4;
+/// The faults of [`Fault::AllEvents`].
+pub const EVENTS: [Fault; 5] = [
+    Fault::FreezeAgent,
+    Fault::ThrottleAgent,
+    Fault::FreezeZone,
+    Fault::RestartNodes,
+    Fault::Deploy,
+];
+/// The time from one of `EVENTS` to the next, relative to the fault's duration.
+pub const EVENT_SLOT_FACTOR: u32 = 3;
+
 /// The values of `--fault`.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, clap::ValueEnum, serde::Serialize)]
 #[serde(rename_all = "kebab-case")]
@@ -36,6 +50,8 @@ pub enum Fault {
     DrainAgent,
     /// Let that owner run 10% of the time
     SlowAgent,
+    /// Slow that owner to 40% of its speed
+    ThrottleAgent,
     /// Freeze that owner every other second
     FlappingAgent,
     /// Delay the packets that the owner sends by 120 ms
@@ -74,6 +90,19 @@ pub enum Fault {
     StallingDisks,
     /// Restart each node of `--upgrade-from` with this executable, and wait for the activation
     RollingUpgrade,
+    /// SIGSTOP every agent and log node in the zone of that leader, then resume them
+    FreezeZone,
+    /// Restart every agent in turn
+    RestartAgents,
+    /// Restart every agent and log node in turn
+    RestartNodes,
+    /// Add an agent on each unused core of `--agent-cores`, or else a quarter more agents
+    AddAgents,
+    /// Deploy a new module, to which every state migrates
+    Deploy,
+    /// freeze-agent, throttle-agent, freeze-zone, restart-nodes and deploy, one every three times
+    /// `--fault-duration`
+    AllEvents,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -88,16 +117,24 @@ enum Action {
     BlockOutbound,
     Impair(Impairment),
     Upgrade,
+    Throttle,
+    RestartInTurn,
+    AddAgents,
 }
 
 impl Fault {
     fn get_action(self) -> Option<Action> {
         use Fault::*;
         Some(match self {
-            None => return Option::None,
-            FreezeAgent | FreezeLogLeader | FreezeAgentAndLogLeader | FreezeLogFollower => {
-                Action::Freeze
-            }
+            None | Deploy | AllEvents => return Option::None,
+            FreezeAgent
+            | FreezeLogLeader
+            | FreezeAgentAndLogLeader
+            | FreezeLogFollower
+            | FreezeZone => Action::Freeze,
+            ThrottleAgent => Action::Throttle,
+            RestartAgents | RestartNodes => Action::RestartInTurn,
+            AddAgents => Action::AddAgents,
             KillAgent | KillOwnerAndStandby | KillThirdOfAgents | KillAllAgentsButOne
             | KillLogLeader => Action::Kill,
             DrainAgent => Action::Drain,
@@ -116,10 +153,20 @@ impl Fault {
 
     /// Returns the measured time that the fault needs, given the `--fault-duration`.
     pub fn get_duration(self, fault_duration: Duration) -> Option<Duration> {
-        self.get_action().map(|action| match action {
-            Action::Kill | Action::Drain | Action::Restart => INSTANT_FAULT_DURATION,
+        Some(match (self, self.get_action()) {
+            (Self::None, _) => return None,
+            (Self::AllEvents, _) => fault_duration * EVENT_SLOT_FACTOR * EVENTS.len() as u32,
+            (
+                _,
+                None | Some(Action::Kill | Action::Drain | Action::Restart | Action::AddAgents),
+            ) => INSTANT_FAULT_DURATION,
             _ => fault_duration,
         })
+    }
+
+    /// Returns whether the fault is possible only in a cluster that the benchmark has started.
+    pub fn needs_processes(self) -> bool {
+        self.get_action().is_some()
     }
 
     pub fn get_requirements(self) -> FaultRequirements {
@@ -155,7 +202,18 @@ impl FaultPlan {
         let other_agents = map.list_nodes(Role::Agent).map(|(id, _)| id).filter(|id| *id != owner);
         let agents: Vec<_> = std::iter::once(owner).chain(other_agents).collect();
         let targets = match fault {
-            None | FreezeAgent | KillAgent | DrainAgent | SlowAgent | FlappingAgent
+            None | Deploy | AllEvents | AddAgents => Vec::new(),
+            FreezeZone => {
+                let zone = &map.nodes[&hottest.log_leader].zone;
+                let nodes = map.list_nodes(Role::Log).chain(map.list_nodes(Role::Agent));
+                nodes.filter(|(_, info)| info.zone == *zone).map(|(id, _)| id).collect()
+            }
+            RestartAgents => agents.clone(),
+            RestartNodes => upgrade::plan_upgrade_order(map)
+                .into_iter()
+                .filter(|node| node.role != Role::Gateway)
+                .collect(),
+            ThrottleAgent | FreezeAgent | KillAgent | DrainAgent | SlowAgent | FlappingAgent
             | DelayAgent => vec![owner],
             KillOwnerAndStandby => std::iter::once(owner).chain(hottest.standby).collect(),
             KillThirdOfAgents => agents[..agents.len().div_ceil(3)].to_vec(),
@@ -175,12 +233,14 @@ impl FaultPlan {
                 followers.min_by_key(count_led).into_iter().copied().collect()
             }
         };
-        let has_agent_left =
-            action == Action::Upgrade || agents.iter().any(|agent| !targets.contains(agent));
+        let has_agent_left = matches!(action, Action::Upgrade | Action::RestartInTurn)
+            || agents.iter().any(|agent| !targets.contains(agent));
         let has_majority_left =
             hottest.log_replicas.len() >= 3 || targets.iter().all(|node| node.role == Role::Agent);
         ensure!(
-            !targets.is_empty() && has_agent_left && has_majority_left,
+            (action == Action::AddAgents || !targets.is_empty())
+                && has_agent_left
+                && has_majority_left,
             "this fault must leave one agent and a log majority running; raise --agents or --log-nodes"
         );
         Ok(Self { action, targets })
@@ -204,13 +264,26 @@ impl FaultPlan {
         let names = match self.targets.as_slice() {
             [node] => node.to_string(),
             [first, second] => format!("{first} and {second}"),
-            nodes => format!("{} agents", nodes.len()),
+            nodes if nodes.iter().all(|node| node.role == Role::Agent) => {
+                format!("{} agents", nodes.len())
+            }
+            nodes => format!("{} nodes", nodes.len()),
+        };
+        let agent_count = cluster.list_nodes(Role::Agent).len();
+        let added_count = match cluster.agent_core_count {
+            0 => agent_count.div_ceil(4),
+            core_count => core_count - agent_count,
         };
         let length = format!("{} s", duration.as_secs_f64());
         let description = match self.action {
             Action::Freeze => format!("freeze {names} for {length}"),
             Action::Upgrade => format!("upgrade {} nodes", self.targets.len()),
             Action::Impair(impairment) => format!("{impairment} on {names} for {length}"),
+            Action::Throttle => {
+                format!("slow {names} to {}% of its speed for {length}", 100.0 * THROTTLED_SPEED)
+            }
+            Action::RestartInTurn => format!("restart {names} in turn over {length}"),
+            Action::AddAgents => format!("add {added_count} agents"),
             Action::Kill => format!("kill {names}"),
             Action::Drain => format!("drain {names}"),
             Action::Restart => format!("restart {names}"),
@@ -233,8 +306,22 @@ impl FaultPlan {
         };
         report_step(&description);
 
-        let node = self.targets[0];
+        let Some(&node) = self.targets.first() else {
+            (0..added_count).try_for_each(|_| cluster.add_node(Role::Agent).map(drop))?;
+            return Ok(description);
+        };
         match self.action {
+            Action::AddAgents => unreachable!("it has no target"),
+            Action::Throttle => {
+                let speed = cluster.throttle.get_speed(node);
+                cluster.throttle.set_speed(node, speed * THROTTLED_SPEED);
+                sleep(duration).await;
+                cluster.throttle.set_speed(node, speed);
+            }
+            Action::RestartInTurn => {
+                let restart_node = |node| cluster.restart_node(node);
+                upgrade::restart_in_turn(client, &self.targets, duration, restart_node).await?
+            }
             Action::Freeze => {
                 cluster.freeze_nodes(&self.targets, duration).await?;
                 report_step(&format!("resume {names}"));

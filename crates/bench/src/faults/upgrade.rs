@@ -1,4 +1,4 @@
-//! A rolling upgrade under load, through the activation of the latest format version.
+//! Rolling restarts, and a rolling upgrade through the activation of the latest format version.
 
 use std::time::Duration;
 
@@ -22,7 +22,26 @@ pub(super) fn plan_upgrade_order(map: &ClusterMap) -> Vec<NodeId> {
     [first_agents, &list_nodes(Role::Log), last_agents, &list_nodes(Role::Gateway)].concat()
 }
 
-/// Restarts `nodes` in order, evenly spread over `duration`. Fails unless the latest version
+/// Calls `restart_node` for `nodes` in order, evenly spread over `duration`. A log node rejoins before
+/// the next restart.
+pub(super) async fn restart_in_turn(
+    client: &Client,
+    nodes: &[NodeId],
+    duration: Duration,
+    restart_node: impl Fn(NodeId) -> anyhow::Result<()>,
+) -> anyhow::Result<()> {
+    let start = Instant::now();
+    for (index, &node) in (0..).zip(nodes) {
+        sleep_until(start + duration * index / nodes.len() as u32).await;
+        restart_node(node)?;
+        while node.role == Role::Log && !has_rejoined(client, node).await {
+            sleep(POLL_INTERVAL).await;
+        }
+    }
+    Ok(())
+}
+
+/// Restarts `nodes` in turn with the cluster's own executable. Fails unless the latest version
 /// becomes active within `duration`, and only after the last restart.
 pub(super) async fn upgrade_nodes(
     cluster: &ManagedCluster,
@@ -31,19 +50,15 @@ pub(super) async fn upgrade_nodes(
     duration: Duration,
     report_step: &dyn Fn(&str),
 ) -> anyhow::Result<()> {
-    let interval = duration.mul_f64((1.0 - ACTIVATION_SHARE) / nodes.len() as f64);
     let is_active = || client.get_cluster_map().active_version == FormatVersion::LATEST;
+    let upgrade_node = |node| {
+        ensure!(!is_active(), "the version was activated before the upgrade of {node}");
+        report_step(&format!("upgrade {node}"));
+        cluster.replace_binary(node, None)
+    };
     let upgrade = async {
-        let start = Instant::now();
-        for (index, &node) in (0..).zip(nodes) {
-            sleep_until(start + interval * index).await;
-            ensure!(!is_active(), "the version was activated before the upgrade of {node}");
-            report_step(&format!("upgrade {node}"));
-            cluster.replace_binary(node, None)?;
-            while node.role == Role::Log && !has_rejoined(client, node).await {
-                sleep(POLL_INTERVAL).await;
-            }
-        }
+        restart_in_turn(client, nodes, duration.mul_f64(1.0 - ACTIVATION_SHARE), upgrade_node)
+            .await?;
         report_step("wait for the activation");
         while !is_active() {
             sleep(POLL_INTERVAL).await;

@@ -16,7 +16,7 @@ use std::{
 
 use super::{
     appender::{Appender, SubmitStatus},
-    schedule::{InactivePolicy, RateProfile, Schedule},
+    schedule::{Activity, InactivePolicy, RateProfile, Schedule},
     statistics::Latencies,
     verifier::{SentInput, Verifier},
 };
@@ -98,14 +98,24 @@ impl Source {
         profile: RateProfile,
         policy: InactivePolicy,
         verifier: &Verifier,
+        has_oversized_key: bool,
     ) {
         let get_workload = |(rank, _): &(u32, u64)| &verifier.workloads[*rank as usize];
         let weights = self.workloads.iter().map(|entry| get_workload(entry).weight).collect();
         let seed = !get_workload(&self.workloads[0]).traffic.seed;
-        let activities = self.workloads.iter().map(|entry| get_workload(entry).activity).collect();
+        let get_activity = |entry: &(u32, u64)| match Some(entry.0) == verifier.oversized_rank {
+            true if !has_oversized_key => Activity::NEVER,
+            _ => get_workload(entry).activity,
+        };
+        let activities = self.workloads.iter().map(get_activity).collect();
         self.arrivals = Arrivals::Scheduled(
             Schedule::new(profile, weights, seed).with_activities(activities, policy),
         );
+    }
+
+    /// Abandons the inputs that are not yet in a batch.
+    pub fn stop_schedule(&mut self) {
+        self.arrivals = Arrivals::Untimed(Vec::new());
     }
 
     pub fn get_first_unsent_us(&self) -> Option<u64> {
@@ -144,7 +154,9 @@ impl Source {
             let sent_us = pacing.clock.read_us();
             let status = self.appender.submit_batch(sent_us, |inputs| {
                 verifier.add_outstanding_inputs(inputs.len());
-                let times_us = inputs.iter().map(|input| input.scheduled_us);
+                let timed =
+                    inputs.iter().filter(|input| Some(input.rank) != verifier.oversized_rank);
+                let times_us = timed.map(|input| input.scheduled_us);
                 verifier.totals.lock().statistics.record_scheduled_inputs(times_us);
                 self.sent_count += inputs.len() as u64;
                 for input in

@@ -60,7 +60,7 @@ impl UsageSampler {
 pub fn read_usage(pid: u32) -> Option<Usage> {
     let private_memory_bytes = tailfold_transport::read_private_memory_bytes(pid)?;
     Some(Usage {
-        cpu_s: read_cpu_s(pid)?,
+        cpu_s: tailfold_metrics::read_process_cpu_s(pid)?,
         written_bytes: read_written_bytes(pid).unwrap_or(0),
         private_memory_bytes,
         max_process_memory_bytes: private_memory_bytes,
@@ -71,17 +71,6 @@ pub fn read_usage(pid: u32) -> Option<Usage> {
 fn read_written_bytes(pid: u32) -> Option<u64> {
     let counters = fs::read_to_string(format!("/proc/{pid}/io")).ok()?;
     counters.lines().find_map(|line| line.strip_prefix("write_bytes: "))?.parse().ok()
-}
-
-/// Reads the process's CPU clock. `/proc` rounds to 10 ms, which hides the cost of idle agents.
-fn read_cpu_s(pid: u32) -> Option<f64> {
-    let (mut clock, mut time) = (0, libc::timespec::default());
-    // SAFETY: Both pointers refer to initialized local variables that outlive the calls.
-    let is_valid = unsafe {
-        libc::clock_getcpuclockid(pid as libc::pid_t, &mut clock) == 0
-            && libc::clock_gettime(clock, &mut time) == 0
-    };
-    is_valid.then_some(time.tv_sec as f64 + time.tv_nsec as f64 / 1e9)
 }
 
 /// Returns resident memory with each shared page divided among its users. The kernel walks the

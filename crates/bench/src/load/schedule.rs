@@ -42,20 +42,22 @@ impl RateProfile {
 }
 
 /// When a workload receives inputs: from `start_us` after the start of the schedule, for the first
-/// `length_us` of every `period_us`.
+/// `length_us` of every `period_us`. At `start_us`, `phase_us` of the first period have passed.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Activity {
     pub start_us: u64,
     pub period_us: u64,
     pub length_us: u64,
+    pub phase_us: u64,
 }
 
 impl Activity {
-    pub const ALWAYS: Self = Self { start_us: 0, period_us: 1, length_us: 1 };
+    pub const ALWAYS: Self = Self { start_us: 0, period_us: 1, length_us: 1, phase_us: 0 };
+    pub const NEVER: Self = Self { length_us: 0, ..Self::ALWAYS };
 
     fn is_active(&self, elapsed_us: u64) -> bool {
         let time_us = elapsed_us.checked_sub(self.start_us);
-        time_us.is_some_and(|time_us| time_us % self.period_us < self.length_us)
+        time_us.is_some_and(|time_us| (time_us + self.phase_us) % self.period_us < self.length_us)
     }
 }
 
@@ -160,7 +162,12 @@ mod tests {
             burst_us: 0..0,
             burst_factor: 1.0,
         };
-        let activity = Activity { start_us: 1_000_000, period_us: 3_000_000, length_us: 1_000_000 };
+        let activity = Activity {
+            start_us: 1_000_000,
+            period_us: 3_000_000,
+            length_us: 1_000_000,
+            phase_us: 0,
+        };
         for (policy, expected_count) in
             [(InactivePolicy::Redistribute, 6000), (InactivePolicy::Omit, 5200)]
         {

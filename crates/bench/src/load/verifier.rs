@@ -40,6 +40,8 @@ pub struct Totals {
 pub struct Verifier {
     pub key_prefix: String,
     pub workloads: Vec<WorkloadSpec>,
+    /// The workload of `--oversized-key-cores`, which is the last one.
+    pub oversized_rank: Option<u32>,
     pub totals: Mutex<Totals>,
     checkers: Vec<Mutex<WorkloadChecker>>,
     /// Inputs that were sent, and their timers and messages, that are not yet resolved.
@@ -47,7 +49,13 @@ pub struct Verifier {
 }
 
 impl Verifier {
-    pub fn new(key_prefix: String, workloads: Vec<WorkloadSpec>) -> Self {
+    pub fn new(
+        key_prefix: String,
+        mut workloads: Vec<WorkloadSpec>,
+        oversized_workload: Option<WorkloadSpec>,
+    ) -> Self {
+        let oversized_rank = oversized_workload.is_some().then_some(workloads.len() as u32);
+        workloads.extend(oversized_workload);
         let create_checker = |(rank, workload): (u32, &WorkloadSpec)| {
             let fold = workload.traffic.guest.create_reference_fold();
             let mut checker = WorkloadChecker::new(workload.key.clone(), rank, fold);
@@ -60,19 +68,26 @@ impl Verifier {
         Self {
             key_prefix,
             workloads,
+            oversized_rank,
             totals: Mutex::default(),
             checkers,
             outstanding_count: 0.into(),
         }
     }
 
+    pub fn list_timed_workloads(&self) -> &[WorkloadSpec] {
+        &self.workloads[..self.workloads.len() - usize::from(self.oversized_rank.is_some())]
+    }
+
     pub(super) fn lock_checker(&self, rank: usize) -> MutexGuard<'_, WorkloadChecker> {
         self.checkers[rank].lock()
     }
 
-    /// Returns the popularity rank that `key` encodes.
+    /// Returns the popularity rank that `key` encodes, before any suffix of `--hot-shard-share`.
     pub fn find_rank(&self, key: &str) -> anyhow::Result<usize> {
-        let rank = key.strip_prefix(&self.key_prefix).and_then(|rank| rank.parse().ok());
+        let rank = key
+            .strip_prefix(&self.key_prefix)
+            .and_then(|rest| rest.split('.').next()?.parse().ok());
         rank.filter(|rank| *rank < self.checkers.len())
             .with_context(|| format!("the cluster returned key={key:?}, which this run never used"))
     }
@@ -136,6 +151,7 @@ impl Verifier {
         {
             return;
         }
+        findings.completions.retain(|completion| Some(completion.rank) != self.oversized_rank);
         let mut totals = self.totals.lock();
         totals.statistics.record_completions(&findings.completions);
         if !totals.app_statistics.is_empty() {

@@ -48,7 +48,8 @@ pub async fn run_command(arguments: Arguments) -> anyhow::Result<()> {
     };
     let history_file = arguments.history_file.as_ref().map(create_file).transpose()?;
     let client_config = arguments.cluster.load_client_config()?;
-    let access = ClusterAccess { client_config, gateway_urls: arguments.gateway };
+    let directory = client_config.node.directory.clone();
+    let access = ClusterAccess { client_config, gateway_urls: arguments.gateway, directory };
     let recorder = Recorder::start(&access, arguments.options).await?;
     let spinner = create_spinner("recording");
     tokio::time::sleep(arguments.duration).await;

@@ -57,7 +57,8 @@ async fn run_demo(
     print_step(&format!(
         "\n2. Append {} payments/s to the ledgers of {} merchants, and freeze the agent\n   \
          that owns the busiest one. It resumes unaware that it was replaced.\n",
-        options.load.rate, options.load.workloads
+        options.load.get_rate(),
+        options.load.get_workload_count()
     ));
     let freeze_time = Cell::new(None);
     let show_progress = |progress: Progress<'_>| match progress {

@@ -3,6 +3,7 @@
 mod abandoned_histories;
 mod agent_faults;
 mod audit;
+mod benchmark;
 mod clock_faults;
 mod degraded_nodes;
 mod disk_faults;

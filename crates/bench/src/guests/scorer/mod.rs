@@ -76,6 +76,7 @@ impl Table {
 pub struct ScorerTraffic {
     /// The CPU time of an input on a 3 GHz core.
     pub work_us: f64,
+    pub cost_shift: Option<CostShift>,
     pub word_count: u32,
     /// The words that each input stores. At least 1.
     pub store_count: u32,
@@ -85,9 +86,29 @@ pub struct ScorerTraffic {
     pub last_offset: OnceLock<u64>,
 }
 
+/// Multiplies a workload's cost by a new [`draw_cost_factor`] at an interval.
+#[derive(Clone, Copy, Debug)]
+pub struct CostShift {
+    pub seed: u64,
+    pub interval_inputs: u64,
+    pub max_work_us: f64,
+}
+
+/// Returns a factor with the mean 1, whose bounds have the ratio 2.
+pub fn draw_cost_factor(random: u64) -> f64 {
+    (random as f64 / u64::MAX as f64).exp2() * std::f64::consts::LN_2
+}
+
 impl ScorerTraffic {
+    pub fn compute_work_us(&self, offset: u64) -> f64 {
+        self.cost_shift.map_or(self.work_us, |CostShift { seed, interval_inputs, max_work_us }| {
+            let interval_index = (offset + seed % interval_inputs) / interval_inputs;
+            (self.work_us * draw_cost_factor(mix_word(seed ^ interval_index))).min(max_work_us)
+        })
+    }
+
     pub fn encode_input(&self, offset: u64, id: u64, record: &mut Vec<u8>) {
-        let iteration_count = (self.work_us * 1e3 / ITERATION_NS) as u32;
+        let iteration_count = (self.compute_work_us(offset) * 1e3 / ITERATION_NS) as u32;
         let is_last = self.last_offset.get() == Some(&offset);
         let fields = [
             iteration_count,

@@ -7,7 +7,14 @@ const INPUT_COUNT: u64 = 300;
 
 fn create_traffic(word_count: u32, store_count: u32) -> ScorerTraffic {
     let last_offset = (INPUT_COUNT - 1).into();
-    ScorerTraffic { work_us: 0.1, word_count, store_count, constant_count: 10, last_offset }
+    ScorerTraffic {
+        work_us: 0.1,
+        cost_shift: None,
+        word_count,
+        store_count,
+        constant_count: 10,
+        last_offset,
+    }
 }
 
 /// Returns the offset of the first output of `source` that differs from the reference.
