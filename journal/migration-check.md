@@ -68,3 +68,33 @@ seeds. Of those 200:
 | None | 0 |
 | No check | 120, for a lost value |
 | No import into the old module | 34, for a pause without a loss |
+
+## Failing closed
+
+**Problem.** The check above excused whatever it could explain as a change of the layout. Seven bugs later it knew fields named
+`version`, told maps from structs by inserting unknown names, and imported a state up to 32 times to see which answers vary. It had
+1,850 lines, and four ways to lose a value silently were still known, with a fifth that paused wrongly. Each fix had created the
+next case, because JSON does not say what a difference means. Only the module's author knows.
+
+**Decision.** The author says it: `--allow-change PATH`. Every other value must be at its path afterward. The dry run prints the
+options, so a declaration costs one paste, and unlike `--allow-state-change` it leaves the rest of the state checked.
+
+Two exceptions remain, because their cases are too common to declare, and declaring them would also accept real losses at that path.
+
+| Question | Options | Chosen |
+|---|---|---|
+| Who may drop a field with its default? | Every deployment, as before; only a return to an earlier module | The return. A deployment has a dry run that prints the path, and a rollback happens in a hurry. `Deployment::has_earlier_module` records it, because a workload that paused at a rollback bypasses that rollback, and the next deployment of the same module withdraws nothing |
+| What is a default inside a map's entry? | Whatever the running module restores; only zero or empty | Zero or empty. A recomputed entry of a nested map is restored too, and was one of the known losses. The price: a new `"status":"Active"` in each entry needs a declaration in its rollback |
+| Who says that an array is a set? | Either module; only the old one | The old one. The new one also says so for a list that it turns into a set |
+| Is an `IndexSet` ordered? | Probe with reversed elements; state the limit | The limit. A hash set of two elements keeps a given order in half of its seeds, so telling them apart needs the 32 imports again |
+| A tie in `query` | Repeat imports; declare it | Declare it. Without a seed, no number of imports tells it from an omitted value |
+| One namespace for the export and the answer? | Yes; a prefix for the answer | Both: a plain path covers the two, and `query:` only the answer. A `query` that emits a bare number has the path `""`, which would otherwise declare the whole export |
+| Does a rollback inherit the withdrawn deployment's paths? | | No. They were declared for the other direction |
+
+**Wrong guesses.** The set probe first compared the number of elements. Thinking through a failure of the property test showed that the
+probe can make an inner list equal to its neighbor, which an enclosing set then drops, so it now counts arrays too. Trying both pairings
+of a reordered array at each level would take exponential time. The comparison instead stops at such an array, and continues once the
+probe of its level has decided.
+
+**Evidence.** `properties.rs` generates pairs of state types, runs the check on them, and compares its verdict with one that knows the
+types. It also requires that the printed paths suffice, and that an added field and its rollback need none.

@@ -279,6 +279,8 @@ pub struct DeploymentReport {
     pub on_trap: FaultAction,
     pub send_to: Vec<String>,
     pub allows_state_change: bool,
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    pub allowed_changes: Vec<String>,
     /// Present if the deployment governs only these workloads.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub canary: Option<Canary>,

@@ -151,6 +151,7 @@ impl Auditor {
                 on_trap: deployment.get_fault_action(FaultKind::Trap),
                 send_to: deployment.send_to.iter().cloned().collect(),
                 allows_state_change: deployment.allows_state_change,
+                allowed_changes: deployment.allowed_changes.iter().map(String::from).collect(),
                 canary: deployment.canary.clone(),
                 withdrawn_by: Releases(&deployments).find_withdrawal(deployment.id),
                 input_offset: boundary

@@ -9,7 +9,7 @@ use tailfold_protocol::{
     deployment::{Deployment, GuestLimits},
     limits::MAX_MODULE_BYTES,
     metadata::Change,
-    release::ReleaseOptions,
+    release::{AllowedChanges, ReleaseOptions},
     shard::{ShardRequest, ShardResponse},
 };
 
@@ -30,6 +30,8 @@ const MAX_QUEUE_GROWTH_COUNT: u32 = 8;
 pub struct CopyOptions {
     /// See [`Deployment::allows_state_change`].
     pub allows_state_change: bool,
+    /// See [`Deployment::allowed_changes`].
+    pub allowed_changes: AllowedChanges,
     /// The name of the token that a gateway acts for.
     pub actor: Option<String>,
 }
@@ -161,15 +163,16 @@ impl Client {
         app_name: &str,
         actor: Option<String>,
     ) -> Result<Deployment, Error> {
-        self.promote_canary_with(app_name, CopyOptions { actor, allows_state_change: false }).await
+        self.promote_canary_with(app_name, CopyOptions { actor, ..CopyOptions::default() }).await
     }
 
     pub async fn promote_canary_with(
         &self,
         app_name: &str,
-        CopyOptions { allows_state_change, actor }: CopyOptions,
+        CopyOptions { allows_state_change, allowed_changes, actor }: CopyOptions,
     ) -> Result<Deployment, Error> {
-        let change = Change::Promote { app: app_name.to_owned(), allows_state_change };
+        let change =
+            Change::Promote { app: app_name.to_owned(), allows_state_change, allowed_changes };
         Ok(self.install_deployment(app_name, change, self.begin_change(actor)).await?.1)
     }
 
@@ -178,10 +181,11 @@ impl Client {
         &self,
         app_name: &str,
         checked_id: DeploymentId,
-        CopyOptions { allows_state_change, actor }: CopyOptions,
+        CopyOptions { allows_state_change, allowed_changes, actor }: CopyOptions,
     ) -> Result<Deployment, Error> {
         self.fetch_cluster_map().await?.find_application(app_name)?;
-        let change = Change::Promote { app: app_name.to_owned(), allows_state_change };
+        let change =
+            Change::Promote { app: app_name.to_owned(), allows_state_change, allowed_changes };
         let mut context = self.begin_change(actor);
         context.checked_deployment = Some(checked_id);
         Ok(self.install_deployment(app_name, change, context).await?.1)
@@ -194,16 +198,17 @@ impl Client {
         app_name: &str,
         actor: Option<String>,
     ) -> Result<Deployment, Error> {
-        self.roll_back_with(app_name, CopyOptions { actor, allows_state_change: false }).await
+        self.roll_back_with(app_name, CopyOptions { actor, ..CopyOptions::default() }).await
     }
 
-    /// With `allows_state_change` directly after a rollback without it, repeats that rollback.
+    /// Directly after a rollback that allows less than `options`, repeats that rollback.
     pub async fn roll_back_with(
         &self,
         app_name: &str,
-        CopyOptions { allows_state_change, actor }: CopyOptions,
+        CopyOptions { allows_state_change, allowed_changes, actor }: CopyOptions,
     ) -> Result<Deployment, Error> {
-        let change = Change::Rollback { app: app_name.to_owned(), allows_state_change };
+        let change =
+            Change::Rollback { app: app_name.to_owned(), allows_state_change, allowed_changes };
         Ok(self.install_deployment(app_name, change, self.begin_change(actor)).await?.1)
     }
 
@@ -214,6 +219,10 @@ impl Client {
         change: Change,
         context: ChangeContext,
     ) -> Result<(AppId, Deployment), Error> {
+        // An older connection would omit the paths.
+        if change.check_allowed_changes(self.get_cluster_map().active_version).is_err() {
+            change.check_allowed_changes(self.fetch_cluster_map().await?.active_version)?;
+        }
         let map = self.send_change(&context, &change).await?;
         let app = map.find_application(app_name)?;
         // After a retry, `map` can have later deployments.

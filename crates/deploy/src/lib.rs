@@ -4,6 +4,7 @@
 //! and [`roll_back`].
 
 mod limits;
+mod refusal;
 
 use std::time::Duration;
 
@@ -16,17 +17,21 @@ use tailfold_protocol::{
     DeploymentId, Digest, Error, GroupId,
     deployment::{Deployment, GuestLimits},
     fault::{FaultAction, FaultKind},
-    release::{Canary, ReleaseOptions, Releases},
+    release::{AllowedChanges, Canary, ReleaseOptions, Releases},
     version::FormatVersion,
 };
 
-pub use crate::limits::LimitOverrides;
 use crate::limits::{find_latest_deployment, list_deployments};
+pub use crate::{
+    limits::LimitOverrides,
+    refusal::{describe_refusal, format_path_options},
+};
 
 /// The settings of [`deploy_source`].
 #[derive(Clone, Debug, Default)]
 pub struct DeployOptions {
     pub limits: LimitOverrides,
+    /// Its `allowed_changes` are the paths at which a migration may change values.
     pub release: ReleaseOptions,
     /// Accepts lost values and failed migrations, in the dry run and when each workload migrates.
     pub allow_state_change: bool,
@@ -34,6 +39,18 @@ pub struct DeployOptions {
     pub allow_new_traps: bool,
     /// The name of the token that a gateway acts for.
     pub actor: Option<String>,
+}
+
+/// The settings of [`promote_canary_with`].
+#[derive(Clone, Debug, Default)]
+pub struct PromoteOptions {
+    pub allowances: Allowances,
+    /// Adds to the paths of [`Releases::select_promoted_changes`].
+    pub allowed_changes: AllowedChanges,
+    /// The name of the token that a gateway acts for.
+    pub actor: Option<String>,
+    /// The latest deployment before the first attempt. No later one is promoted.
+    pub expected_id: Option<DeploymentId>,
 }
 
 /// Why a module was not deployed.
@@ -46,20 +63,6 @@ pub enum DeployError {
     Audit(#[from] AuditError),
     #[error(transparent)]
     Cluster(#[from] Error),
-}
-
-/// Returns the findings, and the options with which they are accepted.
-pub fn describe_refusal(report: &DryRunReport) -> String {
-    let needed = report.find_missing_allowances(Allowances::default());
-    let (options, parameters) = match (needed.state_change, needed.new_traps) {
-        (true, true) => {
-            ("--allow-state-change --allow-new-traps", "allow_state_change and allow_new_traps")
-        }
-        (true, false) => ("--allow-state-change", "allow_state_change"),
-        (false, _) => ("--allow-new-traps", "allow_new_traps"),
-    };
-    let findings = report.describe_findings();
-    format!("{findings}\nTo deploy anyway, pass {options} (in an API: {parameters}).")
 }
 
 /// A deployment that every shard has installed.
@@ -90,6 +93,9 @@ pub struct DeployReport {
     pub send_to: Vec<String>,
     /// Whether a workload migrates even if it loses or changes values, instead of pausing.
     pub allows_state_change: bool,
+    /// The paths at which a migration may lose or change values.
+    #[schema(value_type = Vec<String>)]
+    pub allowed_changes: AllowedChanges,
     /// What the dry run found and omitted, if one ran. It lists no differing outputs.
     #[serde(skip_serializing_if = "Option::is_none")]
     #[schema(value_type = Option<Object>)]
@@ -118,6 +124,7 @@ impl DeployReport {
             withdrawn: withdraws,
             send_to: send_to.into_iter().collect(),
             allows_state_change: deployment.allows_state_change,
+            allowed_changes: deployment.allowed_changes,
             dry_run: None,
             forecast: None,
         }
@@ -172,6 +179,7 @@ pub async fn retry_deployment(
     if let Some(latest) = latest {
         let candidate = Deployment {
             canary: release.canary.clone(),
+            allowed_changes: release.allowed_changes.clone(),
             send_to: release.send_to.clone().unwrap_or_else(|| latest.send_to.clone()),
             ..module.create_deployment(latest.id + 1, limits)
         };
@@ -203,25 +211,25 @@ pub async fn promote_canary(
     allowances: Allowances,
     actor: Option<String>,
 ) -> Result<DeployReport, DeployError> {
-    retry_promotion(client, auditor, app, allowances, actor, None).await
+    let options = PromoteOptions { allowances, actor, ..PromoteOptions::default() };
+    promote_canary_with(client, auditor, app, options).await
 }
 
-/// Like [`promote_canary`]. `expected_id` was the latest deployment before the first attempt, and
-/// no later one is promoted.
-pub async fn retry_promotion(
+/// Like [`promote_canary`], with all settings.
+pub async fn promote_canary_with(
     client: &Client,
     auditor: &Auditor,
     app: &str,
-    mut allowances: Allowances,
-    actor: Option<String>,
-    expected_id: Option<DeploymentId>,
+    options: PromoteOptions,
 ) -> Result<DeployReport, DeployError> {
+    let PromoteOptions { mut allowances, allowed_changes, actor, expected_id } = options;
     let mut dry_run = None;
     let deployments = list_deployments(client, app).await?;
     let latest_id = deployments.last().map(|latest| latest.id).unwrap_or_default();
     if let Some(id) = expected_id.filter(|id| *id < latest_id) {
         // Succeeds only as the repetition of an attempt that took effect.
-        let options = CopyOptions { allows_state_change: allowances.state_change, actor };
+        let options =
+            CopyOptions { allows_state_change: allowances.state_change, allowed_changes, actor };
         return Ok(DeployReport::new(app, client.promote_deployment(app, id, options).await?));
     }
     if let Some(latest) = deployments.last().filter(|latest| latest.canary.is_some()) {
@@ -230,7 +238,9 @@ pub async fn retry_promotion(
         let app_id = client.find_application(app).await?;
         let module = client.read_module(GroupId(0), app_id, latest.id).await?;
         let limits = latest.limits.adopt_rules(client.get_cluster_map().active_version);
-        let candidate = Deployment { canary: None, limits, ..latest.clone() };
+        let mut candidate = Deployment { canary: None, limits, ..latest.clone() };
+        candidate.allowed_changes = Releases(&deployments).select_promoted_changes(latest);
+        candidate.allowed_changes.add_paths(&allowed_changes);
         dry_run = check_candidate(client, auditor, app, candidate, module, allowances).await?;
     }
     // A metadata leader of release 0.3 would apply the inheritance of its version without a check.
@@ -243,7 +253,8 @@ pub async fn retry_promotion(
         let feature = "promoting a canary without its allowance of state changes";
         version.require(FormatVersion::V4, feature)?;
     }
-    let options = CopyOptions { allows_state_change: allowances.state_change, actor };
+    let options =
+        CopyOptions { allows_state_change: allowances.state_change, allowed_changes, actor };
     let deployment = client.promote_deployment(app, latest_id, options).await?;
     Ok(DeployReport { dry_run, ..DeployReport::new(app, deployment) })
 }
@@ -273,6 +284,7 @@ async fn check_candidate(
         limits: candidate.limits,
         send_to: Some(candidate.send_to.clone()),
         canary: candidate.canary.clone(),
+        allowed_changes: candidate.allowed_changes.clone(),
         stops_unless: Some(allowances),
         ..DryRunOptions::default()
     };

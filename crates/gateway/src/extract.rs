@@ -7,7 +7,10 @@ use axum::{
     http::request::Parts,
 };
 use serde::{Deserialize, de::DeserializeOwned};
-use tailfold_protocol::{DeploymentId, release::ReleaseOptions};
+use tailfold_protocol::{
+    DeploymentId,
+    release::{AllowedChanges, ReleaseOptions},
+};
 
 use crate::error::ApiError;
 
@@ -52,24 +55,35 @@ impl<T: DeserializeOwned, S: Send + Sync> FromRequestParts<S> for Query<T> {
     }
 }
 
-/// The values of the repeatable parameter `send_to`. Removes them, so it must precede [`Query`].
+/// Removes the repeatable parameter `name`, which [`Query`] would refuse, and returns its values.
+async fn take_parameter(parts: &mut Parts, name: &str) -> Result<Vec<String>, ApiError> {
+    let Query::<Vec<(String, String)>>(pairs) = Query::from_request_parts(parts, &()).await?;
+    let others = parts.uri.query().unwrap_or_default().split('&');
+    let others: Vec<_> = others.filter(|pair| !pair.starts_with(&format!("{name}="))).collect();
+    let uri = format!("{}?{}", parts.uri.path(), others.join("&"));
+    parts.uri = uri.parse().map_err(|_| ApiError::new_invalid("invalid query string"))?;
+    Ok(pairs.into_iter().filter(|(other, _)| other == name).map(|(_, value)| value).collect())
+}
+
+/// The values of the repeatable parameter `send_to`. It must precede [`Query`].
 pub(crate) struct SendTo(pub Option<BTreeSet<String>>);
 
 impl<S: Send + Sync> FromRequestParts<S> for SendTo {
     type Rejection = ApiError;
 
-    async fn from_request_parts(parts: &mut Parts, state: &S) -> Result<Self, ApiError> {
-        let Query::<Vec<(String, String)>>(pairs) = Query::from_request_parts(parts, state).await?;
-        let values: Vec<_> = pairs
-            .into_iter()
-            .filter(|(name, _)| name == "send_to")
-            .map(|(_, value)| value)
-            .collect();
-        let others = parts.uri.query().unwrap_or_default().split('&');
-        let others: Vec<_> = others.filter(|pair| !pair.starts_with("send_to=")).collect();
-        let uri = format!("{}?{}", parts.uri.path(), others.join("&"));
-        parts.uri = uri.parse().map_err(|_| ApiError::new_invalid("invalid query string"))?;
-        Ok(Self(ReleaseOptions::parse_send_to(&values)?))
+    async fn from_request_parts(parts: &mut Parts, _: &S) -> Result<Self, ApiError> {
+        Ok(Self(ReleaseOptions::parse_send_to(&take_parameter(parts, "send_to").await?)?))
+    }
+}
+
+/// The values of the repeatable parameter `allow_change`. It must precede [`Query`].
+pub(crate) struct AllowChange(pub AllowedChanges);
+
+impl<S: Send + Sync> FromRequestParts<S> for AllowChange {
+    type Rejection = ApiError;
+
+    async fn from_request_parts(parts: &mut Parts, _: &S) -> Result<Self, ApiError> {
+        Ok(Self(AllowedChanges::parse(take_parameter(parts, "allow_change").await?)?))
     }
 }
 

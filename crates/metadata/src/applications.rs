@@ -9,13 +9,15 @@ use tailfold_protocol::{
     limits::MAX_KEY_BYTES,
     metadata::{Change, ExpectedState, LostDirective, format_redrive_start, format_workloads},
     pause::{ANY_TIMER_INDEX, Directive, DirectiveAction},
-    release::{Canary, ReleaseOptions, Releases, measure_deployment, measure_names},
+    release::{
+        AllowedChanges, Canary, ReleaseOptions, Releases, measure_deployment, measure_names,
+    },
     version::{FormatVersion, since_v2},
 };
 
 const MAX_DIRECTIVES_PER_RESPONSE: usize = 256;
 /// Every replica keeps an application's deployments in memory, for ever. Above this size, a new one
-/// may have only [`SMALL_NAME_BYTES`] of canary keys and receivers.
+/// may have only [`SMALL_NAME_BYTES`] of canary keys, receivers and paths.
 const MAX_HISTORY_BYTES: usize = 32 << 20;
 const SMALL_NAME_BYTES: usize = 4 << 10;
 
@@ -77,12 +79,13 @@ impl Applications {
         match change {
             Change::Deploy { app, options, .. } => {
                 let send_to = options.send_to.as_ref().unwrap_or(&latest.send_to);
-                let name_bytes = measure_names(options.canary.as_ref(), send_to);
+                let name_bytes = measure_names(options.canary.as_ref(), send_to)
+                    + options.allowed_changes.measure_paths();
                 let history_bytes: usize = releases.0.iter().map(measure_deployment).sum();
                 if history_bytes > MAX_HISTORY_BYTES && name_bytes > SMALL_NAME_BYTES {
                     return Err(Error::QuotaExceeded(format!(
                         "the deployments of {app:?} exceed {MAX_HISTORY_BYTES} bytes, so the canary \
-                         keys and send_to names of a new one are limited: size_bytes={name_bytes}, \
+                         keys, send_to names and paths of a new one are limited: size_bytes={name_bytes}, \
                          limit_bytes={SMALL_NAME_BYTES}"
                     )));
                 }
@@ -213,15 +216,23 @@ impl Applications {
             deployment.fault_policy = Some(options.fault_policy.inherit_from(earlier));
             deployment.canary = options.canary.clone();
             deployment.allows_state_change = options.allows_state_change;
+            deployment.allowed_changes = options.allowed_changes.clone();
             deployment.app_name = name.to_owned();
             let earlier = releases.0.last().map(|last| &last.send_to);
             deployment.send_to = options.send_to.as_ref().or(earlier).cloned().unwrap_or_default();
             deployment.send_to.remove(name);
-            deployment.withdraws = releases.select_withdrawals(&deployment);
+            releases.complete_release(&mut deployment, map.active_version);
         }
         let is_unchanged = releases.0.last().is_some_and(|last| {
-            let Deployment { id, source_hash, created_at, withdraws, is_rollback, .. } =
-                last.clone();
+            let Deployment {
+                id,
+                source_hash,
+                created_at,
+                withdraws,
+                is_rollback,
+                has_earlier_module,
+                ..
+            } = last.clone();
             let allows_state_change = last.allows_state_change || deployment.allows_state_change;
             *last
                 == Deployment {
@@ -231,6 +242,7 @@ impl Applications {
                     withdraws,
                     allows_state_change,
                     is_rollback,
+                    has_earlier_module,
                     ..deployment.clone()
                 }
         });
@@ -242,6 +254,7 @@ impl Applications {
         map: &mut ClusterMap,
         name: &str,
         allows_state_change: bool,
+        allowed_changes: &AllowedChanges,
         created_at: Timestamp,
     ) -> Result<String, Error> {
         let app = self.find_deployed_application(map, name)?;
@@ -255,7 +268,9 @@ impl Applications {
         let (id, mut copy) = (canary.id, copy_deployment(canary, map, name, created_at));
         copy.allows_state_change =
             releases.is_allowance_promoted(canary, map.active_version) || allows_state_change;
-        copy.withdraws = releases.select_withdrawals(&copy);
+        copy.allowed_changes = releases.select_promoted_changes(canary);
+        copy.allowed_changes.add_paths(allowed_changes);
+        releases.complete_release(&mut copy, map.active_version);
         Ok(format!("promoted deployment {id}: {}", self.add_deployment(map, app, copy)))
     }
 
@@ -264,11 +279,12 @@ impl Applications {
         map: &mut ClusterMap,
         name: &str,
         allows_state_change: bool,
+        allowed_changes: &AllowedChanges,
         created_at: Timestamp,
     ) -> Result<String, Error> {
         let app = self.find_deployed_application(map, name)?;
         let releases = self.get_releases(app);
-        let unfinished = releases.find_restricted_rollback().filter(|_| allows_state_change);
+        let unfinished = releases.find_restricted_rollback(allows_state_change, allowed_changes);
         let source = unfinished.or_else(|| releases.find_rollback_source(map.active_version));
         let source = source.ok_or_else(|| {
             Error::InvalidRequest(format!("{name:?} has no earlier deployment to roll back to"))
@@ -279,6 +295,11 @@ impl Applications {
         copy.is_rollback = copy.has_v3_rules();
         // The source's allowance was given for another migration.
         copy.allows_state_change = allows_state_change;
+        copy.allowed_changes = allowed_changes.clone();
+        unfinished
+            .iter()
+            .for_each(|earlier| copy.allowed_changes.add_paths(&earlier.allowed_changes));
+        copy.has_earlier_module = map.active_version >= FormatVersion::V5;
         Ok(format!("rolled back to deployment {id}: {}", self.add_deployment(map, app, copy)))
     }
 
@@ -381,6 +402,10 @@ impl Applications {
         }
         if deployment.allows_state_change {
             description += "; it allows state changes";
+        }
+        if !deployment.allowed_changes.is_empty() {
+            let paths = Vec::from_iter(deployment.allowed_changes.iter());
+            description += &format!("; it allows changes at {paths:?}");
         }
         for withdrawn in &deployment.withdraws {
             description += &format!("; withdrew deployment {withdrawn}");
@@ -489,7 +514,13 @@ mod tests {
 
         fn roll_back(&mut self, allows_state_change: bool) -> Option<Deployment> {
             self.applications
-                .roll_back(&mut self.map, "app", allows_state_change, Timestamp(0))
+                .roll_back(
+                    &mut self.map,
+                    "app",
+                    allows_state_change,
+                    &AllowedChanges::default(),
+                    Timestamp(0),
+                )
                 .ok()?;
             Some(self.get_latest())
         }
@@ -515,10 +546,16 @@ mod tests {
             let TestApplication { applications, map } = &mut recover_lost_application(version);
             let unknown = Error::UnknownApplication("app".into());
             assert_eq!(
-                applications.roll_back(map, "app", false, Timestamp(0)),
+                applications.roll_back(map, "app", false, &AllowedChanges::default(), Timestamp(0)),
                 Err(unknown.clone())
             );
-            let promotion = applications.promote_canary(map, "app", false, Timestamp(0));
+            let promotion = applications.promote_canary(
+                map,
+                "app",
+                false,
+                &AllowedChanges::default(),
+                Timestamp(0),
+            );
             assert_eq!(promotion, Err(unknown.clone()));
             let directive = Directive { key: None, action: DirectiveAction::Pause };
             let pause = Change::IssueDirective { app: "app".into(), directive };
@@ -567,7 +604,9 @@ mod tests {
         assert!(!application.deploy_module(3, options).has_v3_rules());
         let TestApplication { applications, map } = &mut application;
         map.active_version = FormatVersion::V3;
-        applications.promote_canary(map, "app", false, Timestamp(0)).unwrap();
+        applications
+            .promote_canary(map, "app", false, &AllowedChanges::default(), Timestamp(0))
+            .unwrap();
         assert!(application.get_latest().has_v3_rules());
     }
 
@@ -588,6 +627,74 @@ mod tests {
     }
 
     #[test]
+    fn paths_pass_only_to_a_repetition_and_from_the_canaries_of_a_new_module() {
+        let parse_paths = |paths: &str| AllowedChanges::parse(paths.split_whitespace()).unwrap();
+        let build_options = |share: &str, paths| {
+            let canary = match share {
+                "all" => None,
+                "key" => create_canary_options().canary,
+                share => Canary::parse(Some(share), &[]).unwrap(),
+            };
+            ReleaseOptions { canary, allowed_changes: parse_paths(paths), ..Default::default() }
+        };
+        let start_application = || {
+            let mut application = TestApplication::start_upgraded();
+            application.map.active_version = FormatVersion::V5;
+            application
+        };
+        for (module, canaries, expected) in [
+            (3, &[("1%", "/a /b")][..], "/a /b /given"),
+            (3, &[("key", "/a")], "/given"),
+            (3, &[("1%", "/a"), ("key", "/a /b")], "/a /given"),
+            (3, &[("1%", "/a"), ("2%", "/a /b")], "/a /given"),
+            (2, &[("1%", "/a")], "/given"),
+        ] {
+            let mut application = start_application();
+            for (share, paths) in canaries {
+                application.deploy_module(module, build_options(share, paths));
+            }
+            let TestApplication { applications, map } = &mut application;
+            applications
+                .promote_canary(map, "app", false, &parse_paths("/given"), Timestamp(0))
+                .unwrap();
+            assert_eq!(
+                application.get_latest().allowed_changes,
+                parse_paths(expected),
+                "{canaries:?}"
+            );
+        }
+
+        let mut application = start_application();
+        let first = application.deploy_module(3, build_options("all", "/a"));
+        assert!(!first.returns_to_earlier_module());
+        assert_eq!(application.deploy_module(3, build_options("all", "")), first);
+        assert_eq!(
+            application.deploy_module(3, build_options("all", "/b")).allowed_changes,
+            parse_paths("/a /b")
+        );
+        assert!(application.deploy_module(4, build_options("all", "")).allowed_changes.is_empty());
+        // Further paths repeat a rollback, and any other one goes further back.
+        for (paths, expected_module, expected) in
+            [("", 3, ""), ("/c", 3, "/c"), ("/d", 3, "/c /d"), ("", 2, "")]
+        {
+            let TestApplication { applications, map } = &mut application;
+            applications.roll_back(map, "app", false, &parse_paths(paths), Timestamp(0)).unwrap();
+            let copy = application.get_latest();
+            assert!(copy.returns_to_earlier_module());
+            assert_eq!(
+                (copy.module_hash, copy.allowed_changes),
+                (Digest([expected_module; 32]), parse_paths(expected))
+            );
+        }
+        assert!(
+            application.deploy_module(2, build_options("key", "/e")).returns_to_earlier_module()
+        );
+        assert!(
+            !application.deploy_module(4, build_options("all", "")).returns_to_earlier_module()
+        );
+    }
+
+    #[test]
     fn only_a_promotion_of_version_3_inherits_the_allowance_of_one_key() {
         for version in [FormatVersion::V3, FormatVersion::V4] {
             let mut application = TestApplication::start_upgraded();
@@ -598,10 +705,16 @@ mod tests {
             let TestApplication { applications, map } = &mut application;
             map.active_version = version;
             // Such an entry replays as it ran, and no leader proposes another one.
-            let change = Change::Promote { app: "app".into(), allows_state_change: false };
+            let change = Change::Promote {
+                app: "app".into(),
+                allows_state_change: false,
+                allowed_changes: Default::default(),
+            };
             let is_refused = applications.check_proposal(map, &change).is_err();
             assert!(applications.check_older_promotion(map, "app").is_err());
-            applications.promote_canary(map, "app", false, Timestamp(0)).unwrap();
+            applications
+                .promote_canary(map, "app", false, &AllowedChanges::default(), Timestamp(0))
+                .unwrap();
             let is_inherited = application.get_latest().allows_state_change;
             assert_eq!([is_refused, is_inherited], [version == FormatVersion::V3; 2]);
         }

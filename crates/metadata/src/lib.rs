@@ -128,6 +128,7 @@ impl Metadata {
         {
             applications::complete_older_skip(&mut change);
         }
+        change.check_allowed_changes(active_version)?;
         if let Change::Deploy { module, limits, .. } = &change {
             Error::check_size("the instrumented module", module.len(), MAX_MODULE_BYTES)?;
             tailfold_module::verify_deployment(module, limits)
@@ -152,7 +153,7 @@ impl Metadata {
                 }
             }
             metadata.applications.check_proposal(&metadata.map, &change)?;
-            if let Change::Promote { app, allows_state_change: true } = &change
+            if let Change::Promote { app, allows_state_change: true, .. } = &change
                 && context.network.get_wire_version(session.connection) < FormatVersion::V4
             {
                 metadata.applications.check_older_promotion(&metadata.map, app)?;

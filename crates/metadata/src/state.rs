@@ -64,12 +64,12 @@ impl MetadataState {
                 }
                 description
             }
-            Change::Promote { app, allows_state_change } => {
-                self.applications.promote_canary(&mut map, app, *allows_state_change, time)?
-            }
-            Change::Rollback { app, allows_state_change } => {
-                self.applications.roll_back(&mut map, app, *allows_state_change, time)?
-            }
+            Change::Promote { app, allows_state_change, allowed_changes } => self
+                .applications
+                .promote_canary(&mut map, app, *allows_state_change, allowed_changes, time)?,
+            Change::Rollback { app, allows_state_change, allowed_changes } => self
+                .applications
+                .roll_back(&mut map, app, *allows_state_change, allowed_changes, time)?,
             Change::IssueDirective { app, directive } => {
                 self.applications.add_directive(&mut map, app, directive, time)?
             }

@@ -8,7 +8,7 @@ use crate::{
     DeploymentId, Digest, InputOffset, Timestamp,
     codec::encode_stored,
     fault::{FaultAction, FaultKind, FaultPolicy},
-    release::Canary,
+    release::{AllowedChanges, Canary},
     version::FormatVersion,
 };
 
@@ -97,6 +97,12 @@ pub struct Deployment {
     /// Whether a rollback made it. `false` before format version 3.
     #[serde(default, with = "crate::version::since_v3")]
     pub is_rollback: bool,
+    /// The paths at which the migration to the deployment may lose or change values.
+    #[serde(default, with = "crate::version::since_v5")]
+    pub allowed_changes: AllowedChanges,
+    /// See [`crate::release::Releases::has_earlier_module`]. `false` before format version 5.
+    #[serde(default, with = "crate::version::since_v5")]
+    pub has_earlier_module: bool,
 }
 
 impl Deployment {
@@ -125,6 +131,14 @@ impl Deployment {
         self.has_v3_rules() && !self.allows_state_change
     }
 
+    /// Returns whether a migration to this deployment may remove a field that has its default.
+    pub fn returns_to_earlier_module(&self) -> bool {
+        match self.limits.sandbox_version >= FormatVersion::V5 {
+            true => self.has_earlier_module,
+            false => self.is_rollback || !self.withdraws.is_empty(),
+        }
+    }
+
     pub fn can_send_to(&self, app: &str) -> bool {
         app == self.app_name || self.send_to.contains(app)
     }
@@ -148,7 +162,8 @@ impl Deployment {
         // A module of sandbox version 1 cannot send messages.
         let has_messages = self.limits.sandbox_version >= FormatVersion::V2;
         let app_name = if has_messages { self.app_name.clone() } else { String::new() };
-        Self { fault_policy: None, app_name, ..self.clone() }
+        let (allowed_changes, has_earlier_module) = Default::default();
+        Self { fault_policy: None, app_name, allowed_changes, has_earlier_module, ..self.clone() }
     }
 
     #[inline]

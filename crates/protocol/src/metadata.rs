@@ -4,12 +4,12 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    AppId, DeploymentId, Digest, DirectiveId, GroupId, NodeId, Timestamp,
+    AppId, DeploymentId, Digest, DirectiveId, Error, GroupId, NodeId, Timestamp,
     access::Grant,
     cluster::{ClusterMap, GroupPlacement, NodeInfo, Retention},
     deployment::{Deployment, GuestLimits},
     pause::Directive,
-    release::ReleaseOptions,
+    release::{AllowedChanges, ReleaseOptions},
     version::FormatVersion,
 };
 
@@ -157,6 +157,9 @@ pub enum Change {
         /// Adds to the canary's own allowance.
         #[serde(default, with = "crate::version::since_v3")]
         allows_state_change: bool,
+        /// Adds to the paths that the canary passes on.
+        #[serde(default, with = "crate::version::since_v5")]
+        allowed_changes: AllowedChanges,
     },
     /// Withdraws the canaries or else the stable deployment, and deploys what preceded them.
     Rollback {
@@ -164,6 +167,9 @@ pub enum Change {
         /// If the latest deployment is a rollback without this allowance, repeats that rollback.
         #[serde(default, with = "crate::version::since_v3")]
         allows_state_change: bool,
+        /// If the latest deployment is a rollback without one of these paths, repeats it with those of both.
+        #[serde(default, with = "crate::version::since_v5")]
+        allowed_changes: AllowedChanges,
     },
     IssueDirective {
         app: String,
@@ -230,6 +236,17 @@ impl Change {
             _ => return,
         };
         *allows_state_change &= active_version >= FormatVersion::V3;
+    }
+
+    /// See [`AllowedChanges::check_release`].
+    pub fn check_allowed_changes(&self, active_version: FormatVersion) -> Result<(), Error> {
+        match self {
+            Self::Deploy { options, .. } => options.allowed_changes.check_release(active_version),
+            Self::Promote { allowed_changes, .. } | Self::Rollback { allowed_changes, .. } => {
+                allowed_changes.check_release(active_version)
+            }
+            _ => Ok(()),
+        }
     }
 
     /// Returns the application of a change that has an [`ExpectedState`], if `map` has it.

@@ -8,10 +8,13 @@
 //! - An application's first deployment is not a canary.
 //! - A canary withdraws nothing, so every workload has a deployment after each withdrawn one.
 
+mod allowed_changes;
+
 use std::{collections::BTreeSet, fmt};
 
 use serde::{Deserialize, Serialize};
 
+pub use self::allowed_changes::{AllowedChanges, QUERY_PREFIX, WILDCARD, format_pointer};
 use crate::{
     DeploymentId, Digest, Error, access::Grant, deployment::Deployment, fault::FaultPolicy,
     limits::MAX_KEY_BYTES, version::FormatVersion,
@@ -99,6 +102,9 @@ pub struct ReleaseOptions {
     /// See [`Deployment::allows_state_change`].
     #[serde(default, with = "crate::version::since_v3")]
     pub allows_state_change: bool,
+    /// See [`Deployment::allowed_changes`].
+    #[serde(default, with = "crate::version::since_v5")]
+    pub allowed_changes: AllowedChanges,
 }
 
 impl ReleaseOptions {
@@ -123,8 +129,11 @@ impl ReleaseOptions {
 
 /// Returns about the encoded size of `deployment`. The result is the same in every format version.
 pub fn measure_deployment(deployment: &Deployment) -> usize {
-    let Deployment { canary, send_to, withdraws, .. } = deployment;
-    FIXED_DEPLOYMENT_BYTES + measure_names(canary.as_ref(), send_to) + size_of_val(&withdraws[..])
+    let Deployment { canary, send_to, withdraws, allowed_changes, .. } = deployment;
+    FIXED_DEPLOYMENT_BYTES
+        + allowed_changes.measure_paths()
+        + measure_names(canary.as_ref(), send_to)
+        + size_of_val(&withdraws[..])
 }
 
 /// Returns about the encoded size of the keys of `canary` and of the names in `send_to`.
@@ -235,15 +244,70 @@ impl<'a> Releases<'a> {
             .collect()
     }
 
+    /// Returns whether `next` has the module of a stable deployment that is not withdrawn, and that a
+    /// deployment of another module has followed.
+    pub fn has_earlier_module(self, next: &Deployment) -> bool {
+        let withdrawn = self.collect_withdrawn(DeploymentId(0));
+        let is_earlier = |other: &Deployment| {
+            other.canary.is_none()
+                && have_same_module(other, next)
+                && !withdrawn.contains(&other.id)
+        };
+        self.0
+            .iter()
+            .skip_while(|other| !is_earlier(other))
+            .any(|other| !have_same_module(other, next))
+    }
+
+    /// Completes `next`, a release of a module in `version`, with what follows from these deployments. If it
+    /// repeats the latest module, it keeps that one's paths, because a paused workload bypasses that one.
+    pub fn complete_release(self, next: &mut Deployment, version: FormatVersion) {
+        next.withdraws = self.select_withdrawals(next);
+        next.has_earlier_module = version >= FormatVersion::V5 && self.has_earlier_module(next);
+        if let Some(last) = self.0.last()
+            && have_same_module(last, next)
+            && (last.canary.is_none() || last.canary == next.canary)
+        {
+            next.allowed_changes.add_paths(&last.allowed_changes);
+        }
+    }
+
     /// Returns the deployments after `id` that are not withdrawn.
     pub fn list_remaining_after(self, id: DeploymentId) -> impl Iterator<Item = DeploymentId> {
         self.list_after(id).iter().map(|later| later.id).filter(move |id| !self.is_withdrawn(*id))
     }
 
-    /// Returns the latest deployment if it is a rollback that pauses on a state change. A rollback
-    /// that allows the change copies it, and does not go further back.
-    pub fn find_restricted_rollback(self) -> Option<&'a Deployment> {
-        self.0.last().filter(|latest| latest.is_rollback && !latest.allows_state_change)
+    /// Returns the latest deployment if it is a rollback that allows less than these arguments. A rollback
+    /// with them copies it, and does not go further back.
+    pub fn find_restricted_rollback(
+        self,
+        allows_state_change: bool,
+        allowed_changes: &AllowedChanges,
+    ) -> Option<&'a Deployment> {
+        self.0.last().filter(|latest| {
+            let allows_more =
+                allows_state_change || !allowed_changes.0.is_subset(&latest.allowed_changes.0);
+            latest.is_rollback && !latest.allows_state_change && allows_more
+        })
+    }
+
+    /// Returns the paths that promoting `canary` keeps: those that every canary of its module allows, if one
+    /// of them has a share and the module is new. Any other path accepts a loss in single workloads only.
+    pub fn select_promoted_changes(self, canary: &Deployment) -> AllowedChanges {
+        let stable = self.get_stable();
+        let canaries = self.list_after(stable.id).iter();
+        let canaries = canaries
+            .filter(|other| have_same_module(other, canary) && !have_same_module(other, stable));
+        let is_promoted = |path: &&String| {
+            canaries
+                .clone()
+                .all(|other| other.allows_state_change || other.allowed_changes.0.contains(*path))
+        };
+        let shares = canaries
+            .clone()
+            .filter(|other| other.canary.as_ref().is_some_and(|keys| keys.parts_per_million > 0));
+        let paths = BTreeSet::from_iter(shares.flat_map(|share| &share.allowed_changes.0));
+        AllowedChanges(paths.into_iter().filter(is_promoted).cloned().collect())
     }
 
     /// Returns whether promoting `canary` in `version` keeps its allowance of state changes. That

@@ -40,10 +40,7 @@ use tailfold_module::WASM_PAGE_BYTES;
 pub use crate::{
     engine::{PreparedModule, Runtime, RuntimeConfig},
     error::{ModuleError, QueryError, RuntimeError},
-    migration::{
-        Answers, Excerpt, LossCheck, LostValue, MigrationFailure, StateLoss, is_empty_value,
-        list_losses,
-    },
+    migration::{ChangedPaths, Excerpt, LossCheck, LostValue, MigrationFailure, StateLoss},
     program::Program,
     snapshot::{CapturedSnapshot, EncodedSnapshot},
     timers::{DueTimer, PendingTimers},

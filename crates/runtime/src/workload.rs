@@ -27,7 +27,7 @@ use crate::{
     chain,
     effects::WorkloadKey,
     instance::Instance,
-    migration::{Answers, LossCheck, LostValue, Migration, MigrationFailure, StateLoss, Transfer},
+    migration::{LossCheck, Migration, MigrationFailure, StateLoss, Transfer},
     program::compute_state_budget,
     snapshot::{Capture, restore_instance},
 };
@@ -221,17 +221,6 @@ impl Workload {
         let (key, timers, skips) = (self.key.clone(), self.timers.clone(), self.skips.clone());
         let copy = Self::from_instance(instance, self.position);
         Ok(Ok((Self { key, timers, skips, ..copy }, loss)))
-    }
-
-    /// Returns the changes from this workload's answer to another's, except those that the order of a
-    /// hash map explains. That can take dozens of imports.
-    pub fn list_changed_answers(
-        &mut self,
-        answers: Answers<'_>,
-    ) -> Result<Vec<LostValue>, RuntimeError> {
-        let program = self.get_program().clone();
-        Migration::new(&program, &program, &self.key)
-            .list_changed_answers(&mut self.instance, answers)
     }
 
     fn transfer_state(

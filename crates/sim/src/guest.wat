@@ -39,7 +39,7 @@
   (func (export "export_state")
     (call $emit_hash)
     (i64.store (i32.const 4096) (global.get $reserve))
-    (if (i32.const HAS_RESERVE) (then (call $emit (i32.const 4096) (i32.const 8)))))
+    (if (i64.ne (global.get $reserve) (i64.const 0)) (then (call $emit (i32.const 4096) (i32.const 8)))))
 
   ;; The migration clears the earlier hashes, and fails for a quarter of all states.
   (func (export "import_state") (param i32)

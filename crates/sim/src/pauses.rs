@@ -68,8 +68,16 @@ impl Simulation {
                 key,
                 DirectiveAction::SkipInput { expected_offset: None, expected_timer_index: None },
             ),
-            5 => Change::Rollback { app: APP_NAME.into(), allows_state_change },
-            6 => Change::Promote { app: APP_NAME.into(), allows_state_change },
+            5 => Change::Rollback {
+                app: APP_NAME.into(),
+                allows_state_change,
+                allowed_changes: Default::default(),
+            },
+            6 => Change::Promote {
+                app: APP_NAME.into(),
+                allows_state_change,
+                allowed_changes: Default::default(),
+            },
             _ => {
                 let canary = Canary { parts_per_million: 300_000, keys: key.into_iter().collect() };
                 let canary = scheduler.random.random_bool(0.5).then_some(canary);
@@ -177,8 +185,12 @@ impl Simulation {
 
     /// Repeats the rollback or the deployment that paused the workload `key`, and allows the change.
     fn accept_state_change(&mut self, releases: Releases<'_>, key: &str) -> Change {
-        if releases.find_restricted_rollback().is_some() {
-            return Change::Rollback { app: APP_NAME.into(), allows_state_change: true };
+        if releases.find_restricted_rollback(true, &Default::default()).is_some() {
+            return Change::Rollback {
+                app: APP_NAME.into(),
+                allows_state_change: true,
+                allowed_changes: Default::default(),
+            };
         }
         let version = Guests::get_shared().find_version(releases.select_target(key).module_hash);
         let canary = Canary { parts_per_million: 0, keys: [key.to_owned()].into() };

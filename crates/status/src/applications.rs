@@ -255,7 +255,8 @@ pub(super) fn diagnose_pause(app: &str, info: &WorkloadInfo) -> Option<Problem> 
         PauseCause::StateChange { .. } => format!(
             "To keep the state, deploy a module that imports all of it, such as the one that the \
              workload runs, with `--canary-key {key}`. To accept the change, repeat the `deploy` or \
-             the `rollback` with `--allow-state-change`."
+             the `rollback` with `--allow-change PATH`, or with `--allow-state-change` for any change. \
+             `deploy --dry-run` prints the paths."
         ),
     };
     Some(Problem::new(format!("The workload is paused at input offset {offset}: {cause}."), action))

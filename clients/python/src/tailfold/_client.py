@@ -60,7 +60,9 @@ def _build_path(app: str, key: str | None = None, resource: str = "", /, **query
     if key is not None:
         path += f"/workloads/{quote(key, safe='')}"
     query |= {name: str(value).lower() for name, value in query.items() if isinstance(value, bool)}
-    parameters = urlencode({name: value for name, value in query.items() if value is not None})
+    parameters = urlencode(
+        {name: value for name, value in query.items() if value is not None}, doseq=True
+    )
     return path + resource + (f"?{parameters}" if parameters else "")
 
 
@@ -71,9 +73,12 @@ def _count_closed_faults(app: str, summary: dict[str, int]) -> int:
     return summary["input_count"]
 
 
-def _build_allowances(allow_state_change: bool, allow_new_traps: bool) -> dict[str, object]:
+def _build_allowances(
+    allow_change: str | Sequence[str], allow_state_change: bool, allow_new_traps: bool = False
+) -> dict[str, object]:
     """Omits the defaults, because an older gateway refuses a parameter that it does not know."""
     return {
+        "allow_change": allow_change,
         "allow_state_change": allow_state_change or None,
         "allow_new_traps": allow_new_traps or None,
     }
@@ -127,6 +132,7 @@ class Client:
         app: str,
         module: bytes,
         *,
+        allow_change: str | Sequence[str] = (),
         allow_state_change: bool = False,
         allow_new_traps: bool = False,
         on_limit: FaultAction | None = None,
@@ -140,9 +146,10 @@ class Client:
 
         The dry run raises an error with the code "state_change" for a lost or changed value or a
         failed migration, unless `allow_state_change` is set, and for a new trap, unless
-        `allow_new_traps` is set. `limits` has the HTTP API's names, such as `gas_per_input`.
+        `allow_new_traps` is set. It accepts changes at the JSON Pointers in `allow_change`, in
+        which `*` is any name or index. `limits` has the HTTP API's names, such as `gas_per_input`.
         """
-        query = _build_allowances(allow_state_change, allow_new_traps)
+        query = _build_allowances(allow_change, allow_state_change, allow_new_traps)
         query |= {"on_limit": on_limit, "on_trap": on_trap, **limits}
         if send_to is not None:
             query["send_to"] = (send_to if isinstance(send_to, str) else ",".join(send_to)) or app
@@ -154,24 +161,36 @@ class Client:
         return int(json.loads(response)["deployment"])
 
     def promote(
-        self, app: str, *, allow_state_change: bool = False, allow_new_traps: bool = False
+        self,
+        app: str,
+        *,
+        allow_change: str | Sequence[str] = (),
+        allow_state_change: bool = False,
+        allow_new_traps: bool = False,
     ) -> int:
         """Deploys the canary to every workload, after a dry run. Returns the deployment id."""
-        query = _build_allowances(allow_state_change, allow_new_traps)
+        query = _build_allowances(allow_change, allow_state_change, allow_new_traps)
         path = _build_path(app, None, "/promote", **query)
         retry_headers = self._fetch_expected_header(app)
         response = self._post_once(app, path, _SCAN_TIMEOUT_S, None, retry_headers)
         return int(json.loads(response)["deployment"])
 
     def rollback(
-        self, app: str, *, allow_state_change: bool = False, idempotency_key: str | None = None
+        self,
+        app: str,
+        *,
+        allow_change: str | Sequence[str] = (),
+        allow_state_change: bool = False,
+        idempotency_key: str | None = None,
     ) -> Rollback:
         """Withdraws the canary, or else the latest deployment. Returns the new deployment id.
 
-        A workload that would lose a value pauses, unless `allow_state_change` is set. Each call
-        goes one deployment further back, unless it repeats the `idempotency_key` of an earlier one.
+        A workload that would lose a value outside the paths in `allow_change` pauses, unless
+        `allow_state_change` is set. Each call goes one deployment further back, unless it repeats
+        the `idempotency_key` of an earlier one, or allows more than the rollback before it.
         """
-        path = _build_path(app, None, "/rollback", allow_state_change=allow_state_change or None)
+        query = _build_allowances(allow_change, allow_state_change)
+        path = _build_path(app, None, "/rollback", **query)
         report = json.loads(self._post_once(app, path, _SCAN_TIMEOUT_S, idempotency_key))
         return Rollback(report["deployment"], report.get("forecast"))
 

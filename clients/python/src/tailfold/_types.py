@@ -145,6 +145,8 @@ class Rollback(int):
     #: The workloads that lose or change values, because the rollback allows it.
     changed_workload_count: int
     findings: list[str]
+    #: The `allow_change` that accepts the losses of the pausing workloads, if any does.
+    required_paths: list[str]
     #: Why the counts are only lower bounds.
     incomplete_reason: str | None
 
@@ -154,6 +156,7 @@ class Rollback(int):
         rollback.pausing_workload_count = forecast.get("pausing_workload_count", 0)
         rollback.changed_workload_count = forecast.get("changed_workload_count", 0)
         rollback.findings = forecast.get("findings", [])
+        rollback.required_paths = forecast.get("required_paths", [])
         rollback.incomplete_reason = forecast["incomplete_reason"]
         return rollback
 

@@ -6,6 +6,7 @@ use futures_util::{StreamExt, stream};
 use serde::Serialize;
 use tailfold_client::Client;
 use tailfold_protocol::{DeploymentId, Error, InputOffset, release::Releases, shard::WorkloadInfo};
+use tailfold_runtime::LossCheck;
 
 use super::{
     DryRunReport, list_deployments,
@@ -26,6 +27,8 @@ pub struct PauseForecast {
     pub changed_workload_count: u64,
     /// One line for each of the first few values and failed migrations.
     pub findings: Vec<String>,
+    /// The values of `allow_change` that accept the losses of all pausing workloads, if any do.
+    pub required_paths: Vec<String>,
     /// Why the counts are only lower bounds.
     pub incomplete_reason: Option<String>,
 }
@@ -53,6 +56,9 @@ impl Auditor {
                 findings.compared_workload_count
             )),
         };
+        if forecast.pausing_workload_count > 0 && !findings.has_undeclarable_loss {
+            forecast.required_paths = findings.required_paths.list_declarations();
+        }
         PauseForecast { findings: findings.list_finding_lines().collect(), ..forecast }
     }
 
@@ -103,7 +109,7 @@ async fn predict_pause(
     let job = history.prepare_replay().await?.add_step(|replay| Ok((replay, ())));
     let target = plan.candidate.clone();
     let job = plan.prepare_latest_state(&history, job).await?.add_step(move |(state, ())| {
-        Ok((state.get_running_deployment(), state.check_migration(&target, None)?))
+        Ok((state.get_running_deployment(), state.check_migration(&target, LossCheck::Run)?))
     });
     let (running, report) = job.run_steps(auditor).await?;
     let is_pause = match report.failed_migration_count {

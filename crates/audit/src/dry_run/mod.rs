@@ -24,6 +24,7 @@ use tailfold_protocol::{
     AppId, DeploymentId, Error, GroupId, InputOffset, deployment::Deployment, release::Releases,
     shard::WorkloadInfo,
 };
+use tailfold_runtime::LossCheck;
 
 pub use self::{
     forecast::PauseForecast,
@@ -73,8 +74,12 @@ impl Auditor {
         module: Bytes,
         options: DryRunOptions,
     ) -> Result<DryRunReport, AuditError> {
-        let mut deployment =
-            Deployment { app_name: app.to_owned(), canary: options.canary, ..deployment };
+        let mut deployment = Deployment {
+            app_name: app.to_owned(),
+            canary: options.canary,
+            allowed_changes: options.allowed_changes,
+            ..deployment
+        };
         let app = client.find_application(app).await?;
         let admission = self.admit_scan(app).await?;
         let mut workloads = list_workloads(client, app, &options.keys, &deployment).await?;
@@ -87,7 +92,9 @@ impl Auditor {
         }
         let earlier = list_deployments(client, app, &workloads).await?;
         deployment.id = DeploymentId(earlier.len() as u32 + 1);
-        deployment.withdraws = Releases(&earlier).select_withdrawals(&deployment);
+        Releases(&earlier)
+            .complete_release(&mut deployment, client.get_cluster_map().active_version);
+        total.allowed_changes = deployment.allowed_changes.clone();
         deployment.send_to =
             options.send_to.or_else(|| Some(earlier.last()?.send_to.clone())).unwrap_or_default();
         let runtime = self.get_runtime();
@@ -201,9 +208,9 @@ async fn check_workload(
     }
     let job =
         Trial::prepare_replay(plan, &history).await?.add_step(|trial| Ok(trial.finish_replay()));
-    let (candidate, has_changed_answer) = (plan.candidate.clone(), plan.has_changed_answer.clone());
+    let candidate = plan.candidate.clone();
     let job = (plan.prepare_latest_state(&history, job).await?).add_step(move |(state, replay)| {
-        Ok((replay, state.check_migration(&candidate, Some(&has_changed_answer))?))
+        Ok((replay, state.check_migration(&candidate, LossCheck::RunWithAnswers)?))
     });
     let (mut replay, migration) = job.run_steps(auditor).await?;
 

@@ -1,7 +1,5 @@
 //! A candidate deployment, and the migrations through which a workload's state would reach it.
 
-use std::sync::{Arc, atomic::AtomicBool};
-
 use tailfold_protocol::{
     DeploymentId, InputOffset, Timestamp,
     deployment::{Boundary, Deployment, MigrationVerdict},
@@ -17,8 +15,6 @@ use crate::{AuditError, deferred_job::DeferredJob, history::WorkloadHistory, rep
 pub struct Plan {
     /// The program of the last of `deployments`.
     pub candidate: Program,
-    /// Whether the candidate changes any workload's answer of `query`.
-    pub has_changed_answer: Arc<AtomicBool>,
     /// The application's deployments once the candidate is installed.
     deployments: Vec<Deployment>,
     /// By deployment id minus 1. `None` is a module that no node can start.
@@ -31,7 +27,7 @@ impl Plan {
         assert_eq!(candidate.get_deployment().id.0 as usize, earlier.len() + 1);
         let deployments = [earlier, &[candidate.get_deployment().clone()]].concat();
         let programs = earlier.iter().map(|_| OnceCell::new()).collect();
-        Self { candidate, has_changed_answer: Arc::default(), deployments, programs }
+        Self { candidate, deployments, programs }
     }
 
     pub fn get_releases(&self) -> Releases<'_> {

@@ -2,10 +2,15 @@
 
 use std::collections::BTreeSet;
 
-use serde::Serialize;
+use serde::{Serialize, Serializer};
 use serde_json::value::to_raw_value;
-use tailfold_protocol::{InputOffset, deployment::GuestLimits, effect::TimerId, release::Canary};
-use tailfold_runtime::{Excerpt, LostValue, StateLoss};
+use tailfold_protocol::{
+    InputOffset,
+    deployment::GuestLimits,
+    effect::TimerId,
+    release::{AllowedChanges, Canary},
+};
+use tailfold_runtime::{ChangedPaths, Excerpt, LostValue, StateLoss};
 
 use crate::{EffectReport, Output, Payload, StateChange};
 
@@ -31,6 +36,8 @@ pub struct DryRunOptions {
     pub send_to: Option<BTreeSet<String>>,
     /// `None` if the candidate would govern every workload.
     pub canary: Option<Canary>,
+    /// The paths at which a change is no finding.
+    pub allowed_changes: AllowedChanges,
     /// The workloads to check. If empty, all that the candidate would govern.
     pub keys: Vec<String>,
     /// The number of workloads, those with the most inputs, whose outputs are compared.
@@ -48,6 +55,7 @@ impl Default for DryRunOptions {
             limits: GuestLimits::default(),
             send_to: None,
             canary: None,
+            allowed_changes: AllowedChanges::default(),
             keys: Vec::new(),
             workload_limit: 100,
             input_limit: super::DEFAULT_INPUT_LIMIT,
@@ -66,6 +74,13 @@ pub struct DryRunReport {
     pub failed_migration_count: u64,
     pub faulted_workload_count: u64,
     pub changed_values: Vec<ChangedValue>,
+    /// The paths that the candidate declares.
+    pub allowed_changes: AllowedChanges,
+    /// The further paths that cover the changed values of all compared workloads.
+    #[serde(serialize_with = "serialize_paths")]
+    pub required_paths: ChangedPaths,
+    /// Whether any finding about a state needs [`Allowances::state_change`], because no path covers it.
+    pub has_undeclarable_loss: bool,
     /// Pending timers without a handler, and states that the candidate cannot export.
     pub other_losses: Vec<FailedMigration>,
     pub new_faults: Vec<NewFault>,
@@ -142,6 +157,10 @@ pub struct NewFault {
     #[serde(skip_serializing_if = "Option::is_none")]
     pub timer_id: Option<TimerId>,
     pub reason: String,
+}
+
+fn serialize_paths<S: Serializer>(paths: &ChangedPaths, serializer: S) -> Result<S::Ok, S::Error> {
+    paths.list_declarations().serialize(serializer)
 }
 
 /// Keeps the items with the lowest keys, so a report does not depend on the order of completion.
@@ -246,11 +265,10 @@ impl DryRunReport {
         self.changed_workload_count = 1;
         let causes = loss.list_other_causes();
         self.other_losses.extend(causes.map(|reason| FailedMigration { key: key.into(), reason }));
-        for value in loss.values {
-            if self.changed_values.iter().all(|listed| listed.change.path != value.path) {
-                self.changed_values.push(convert_lost_value(key, value));
-            }
-        }
+        self.has_undeclarable_loss |= !loss.is_declarable();
+        self.required_paths.add_paths(loss.paths);
+        self.changed_values
+            .extend(loss.values.into_iter().map(|value| convert_lost_value(key, value)));
     }
 
     pub(super) fn add_report(&mut self, other: Self) {
@@ -262,6 +280,8 @@ impl DryRunReport {
         self.input_count += other.input_count;
         self.omitted_inputs.add_counts(other.omitted_inputs);
         self.differing_input_count += other.differing_input_count;
+        self.required_paths.add_paths(other.required_paths);
+        self.has_undeclarable_loss |= other.has_undeclarable_loss;
         merge_lists(&mut self.changed_values, other.changed_values, |item| &item.key);
         merge_lists(&mut self.other_losses, other.other_losses, |item| &item.key);
         merge_lists(&mut self.failed_migrations, other.failed_migrations, |item| &item.key);

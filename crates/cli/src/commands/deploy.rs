@@ -54,7 +54,8 @@ pub struct Arguments {
 pub async fn run_command(arguments: Arguments) -> anyhow::Result<()> {
     let Arguments { app, module, limits, output, .. } = arguments;
     let allowances = arguments.allowances.to_allowances();
-    let release = arguments.release.to_options()?;
+    let mut release = arguments.release.to_options()?;
+    release.allowed_changes = arguments.allowances.paths.parse_paths()?;
     let source = read_module(&module)?.into();
     let client = arguments.cluster.connect_client().await?;
     let auditor = Auditor::new(Runtime::new(RuntimeConfig::default())?);
@@ -65,6 +66,7 @@ pub async fn run_command(arguments: Arguments) -> anyhow::Result<()> {
             limits: limits.resolve_limits(&client, &app).await?,
             send_to: release.send_to,
             canary: release.canary,
+            allowed_changes: release.allowed_changes,
             stops_unless: None,
             keys: arguments.keys,
             workload_limit: arguments.workloads,
@@ -155,6 +157,8 @@ pub async fn list_deployments(arguments: DeploymentsArguments) -> anyhow::Result
                 deployment.send_to.iter().fold(release, |text, app| text + ", send-to " + app);
             let release =
                 release + if deployment.allows_state_change { ", allow-state-change" } else { "" };
+            let release = (deployment.allowed_changes.iter())
+                .fold(release, |text, path| text + ", allow-change " + path);
             let [module, source] =
                 [deployment.module_hash, deployment.source_hash].map(|hash| format!("{hash:.16}"));
             [

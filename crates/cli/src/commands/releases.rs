@@ -4,12 +4,12 @@ use std::time::Duration;
 
 use tailfold_audit::{Auditor, PauseForecast};
 use tailfold_client::{Client, CopyOptions};
-use tailfold_deploy::{Allowances, DeployReport};
+use tailfold_deploy::{Allowances, DeployReport, PromoteOptions, format_path_options};
 use tailfold_gateway::status::format_list;
 use tailfold_protocol::{
     Error,
     fault::{FaultAction, FaultPolicy},
-    release::{Canary, ReleaseOptions},
+    release::{AllowedChanges, Canary, ReleaseOptions},
 };
 use tailfold_runtime::{Runtime, RuntimeConfig};
 
@@ -72,9 +72,25 @@ impl ReleaseArguments {
 }
 
 #[derive(clap::Args)]
+pub struct PathArguments {
+    /// Let the migration lose or change the values at this JSON Pointer, in which * is any name or index;
+    /// can be repeated. After `query:`, it covers only the answer of `query`. A workload that would lose any
+    /// other value pauses
+    #[arg(long, value_name = "PATH")]
+    allow_change: Vec<String>,
+}
+
+impl PathArguments {
+    pub fn parse_paths(&self) -> Result<AllowedChanges, Error> {
+        AllowedChanges::parse(&self.allow_change)
+    }
+}
+
+#[derive(clap::Args)]
 pub struct AllowanceArguments {
-    /// Accept lost or changed values and failed migrations. Without it, the dry run refuses them, and
-    /// a workload that would lose a value later pauses
+    #[command(flatten)]
+    pub paths: PathArguments,
+    /// Accept every lost or changed value, and failed migrations
     #[arg(long)]
     allow_state_change: bool,
     /// Accept the traps and the exceeded limits that the dry run finds
@@ -101,10 +117,15 @@ pub struct PromoteArguments {
 
 pub async fn promote_canary(arguments: PromoteArguments) -> anyhow::Result<()> {
     let PromoteArguments { app, allowances, output, cluster } = arguments;
-    let (client, allowances) = (cluster.connect_client().await?, allowances.to_allowances());
+    let options = PromoteOptions {
+        allowances: allowances.to_allowances(),
+        allowed_changes: allowances.paths.parse_paths()?,
+        ..PromoteOptions::default()
+    };
+    let client = cluster.connect_client().await?;
     let auditor = Auditor::new(Runtime::new(RuntimeConfig::default())?);
     let spinner = create_spinner("Promoting");
-    let report = tailfold_deploy::promote_canary(&client, &auditor, &app, allowances, None).await?;
+    let report = tailfold_deploy::promote_canary_with(&client, &auditor, &app, options).await?;
     drop(spinner);
     note_dry_run(&report);
     output.print_result(&report, format_deployment)
@@ -129,8 +150,10 @@ impl RetryArguments {
 #[derive(clap::Args)]
 pub struct RollbackArguments {
     app: String,
-    /// Let workloads lose values instead of pausing. Directly after a rollback without this option,
-    /// repeats that rollback and does not go further back
+    #[command(flatten)]
+    paths: PathArguments,
+    /// Let workloads lose any value instead of pausing. Directly after a rollback that allows less, this option
+    /// and --allow-change repeat that rollback and do not go further back
     #[arg(long)]
     allow_state_change: bool,
     #[command(flatten)]
@@ -142,10 +165,12 @@ pub struct RollbackArguments {
 }
 
 pub async fn roll_back(arguments: RollbackArguments) -> anyhow::Result<()> {
-    let RollbackArguments { app, allow_state_change, retry, output, cluster } = arguments;
+    let RollbackArguments { app, paths, allow_state_change, retry, output, cluster } = arguments;
+    let allowed_changes = paths.parse_paths()?;
     let client = retry.bind_client(cluster.connect_client().await?);
     let auditor = Auditor::new(Runtime::new(RuntimeConfig::default())?);
-    let options = CopyOptions { allows_state_change: allow_state_change, actor: None };
+    let options =
+        CopyOptions { allows_state_change: allow_state_change, allowed_changes, actor: None };
     let mut report = tailfold_deploy::roll_back(&client, &app, options).await?;
     if !output.json {
         // The count can take a while, and the rollback is in effect already.
@@ -161,7 +186,7 @@ pub async fn roll_back(arguments: RollbackArguments) -> anyhow::Result<()> {
 
 fn format_rollback(report: &DeployReport) -> String {
     let is_repeated = report.withdrawn.is_empty();
-    let note = " It repeats the previous rollback, and allows state changes.";
+    let note = " It repeats the previous rollback, and allows more changes.";
     format_deployment(report) + if is_repeated { note } else { "" }
 }
 
@@ -188,9 +213,13 @@ fn format_forecast(app: &str, forecast: &PauseForecast) -> String {
     text += ".";
     text.extend(forecast.findings.iter().map(|line| format!("\n  {line}")));
     if *pausing_workload_count > 0 {
+        let options = match &forecast.required_paths[..] {
+            [] => "--allow-state-change".into(),
+            paths => format_path_options(paths.iter().map(String::as_str)),
+        };
         text += &format!(
             "\nTo keep their states, deploy a module that imports them, with --canary-key for single \
-             workloads. To accept lost values, run `tailfold rollback {app} --allow-state-change`."
+             workloads. To accept lost values, run `tailfold rollback {app} {options}`."
         );
     }
     text

@@ -127,8 +127,16 @@ async fn an_application_without_deployments_is_unknown() -> Result<()> {
     let name = client.get_cluster_map().applications[app.0 as usize].name.clone();
     override_membership(&cluster, &client).await?;
     let changes = [
-        Change::Rollback { app: name.clone(), allows_state_change: false },
-        Change::Promote { app: name.clone(), allows_state_change: false },
+        Change::Rollback {
+            app: name.clone(),
+            allows_state_change: false,
+            allowed_changes: Default::default(),
+        },
+        Change::Promote {
+            app: name.clone(),
+            allows_state_change: false,
+            allowed_changes: Default::default(),
+        },
     ];
     for change in changes {
         let result = client.apply_change(change, None).await;

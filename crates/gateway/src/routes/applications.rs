@@ -16,7 +16,7 @@ use super::openapi::Binary;
 use crate::{
     access::{Caller, UnconfirmedCaller},
     error::ApiError,
-    extract::{AppPath, ExpectedDeployment, NoParameters, Path, Query, SendTo},
+    extract::{AllowChange, AppPath, ExpectedDeployment, NoParameters, Path, Query, SendTo},
     idempotency_key::ChangeKey,
     status::{ApplicationReport, list_application_reports},
 };
@@ -67,6 +67,7 @@ impl DeployParameters {
     fn into_options(
         self,
         SendTo(send_to): SendTo,
+        AllowChange(allowed_changes): AllowChange,
         actor: Option<String>,
     ) -> Result<DeployOptions, ApiError> {
         let limits = LimitOverrides {
@@ -80,6 +81,7 @@ impl DeployParameters {
             fault_policy: FaultPolicy { on_limit: self.on_limit, on_trap: self.on_trap },
             canary: Canary::parse(self.canary.as_deref(), self.canary_key.as_slice())?,
             send_to,
+            allowed_changes,
             ..ReleaseOptions::default()
         };
         Ok(DeployOptions {
@@ -97,6 +99,7 @@ impl DeployParameters {
 /// Creates or upgrades the application. The module governs every input appended after the response.
 #[utoipa::path(
     put, path = "/v1/apps/{app}", tag = "applications", params(AppPath, DeployParameters,
+        ("allow_change" = Option<Vec<String>>, Query, description = "A JSON Pointer at which a migration may change values. `*` is any name or index"),
         ("send_to" = Option<Vec<String>>, Query, description = "Another application that the module may send to. If absent, the latest deployment's are kept")),
     request_body(content = Binary, content_type = "application/wasm", description = "A module in binary or text format"),
     responses(
@@ -110,7 +113,7 @@ pub(super) async fn deploy_module(
     change_key: ChangeKey,
     ExpectedDeployment(expected_id): ExpectedDeployment,
     Path(AppPath { app }): Path<AppPath>,
-    send_to: SendTo,
+    (send_to, allow_change): (SendTo, AllowChange),
     Query(parameters): Query<DeployParameters>,
     request: Request,
 ) -> Result<Json<DeployReport>, ApiError> {
@@ -118,7 +121,7 @@ pub(super) async fn deploy_module(
     let mut body = caller.read_body(&app, request, "the module", MAX_MODULE_BYTES).await?;
     let source = Bytes::from(std::mem::take(&mut body.bytes));
     let (gateway, options) =
-        (&caller.gateway, parameters.into_options(send_to, caller.get_actor())?);
+        (&caller.gateway, parameters.into_options(send_to, allow_change, caller.get_actor())?);
     for app in options.release.list_receivers() {
         caller.grant.authorize_action(Action::Append, Scope::Workloads { app, key_prefix: "" })?;
     }
@@ -176,6 +179,7 @@ pub(super) struct DryRunParameters {
 /// Replay real inputs on a candidate module, without deploying it
 #[utoipa::path(
     post, path = "/v1/apps/{app}/dry-run", tag = "applications", params(AppPath, DryRunParameters,
+        ("allow_change" = Option<Vec<String>>, Query, description = "A JSON Pointer at which a migration may change values. `*` is any name or index"),
         ("send_to" = Option<Vec<String>>, Query, description = "Another application that the module may send to. If absent, the latest deployment's are kept")),
     request_body(content = Binary, content_type = "application/wasm", description = "A module in binary or text format"),
     responses((status = 200, body = Object, description = "The outputs that would differ and the migrations that would fail"))
@@ -184,6 +188,7 @@ pub(super) async fn run_candidate(
     caller: Caller,
     Path(AppPath { app }): Path<AppPath>,
     SendTo(send_to): SendTo,
+    AllowChange(allowed_changes): AllowChange,
     Query(parameters): Query<DryRunParameters>,
     request: Request,
 ) -> Result<Json<DryRunReport>, ApiError> {
@@ -195,6 +200,7 @@ pub(super) async fn run_candidate(
         limits: LimitOverrides::default().resolve_limits(client, &app).await?,
         send_to,
         canary: Canary::parse(parameters.canary.as_deref(), parameters.canary_key.as_slice())?,
+        allowed_changes,
         stops_unless: None,
         keys: parameters.key.into_iter().collect(),
         workload_limit: parameters.workload_limit.unwrap_or(defaults.workload_limit),

@@ -6,14 +6,14 @@ use axum::{Json, extract::Request, http::StatusCode, response::Response};
 use futures_util::StreamExt;
 use serde::Deserialize;
 use tailfold_client::{CopyOptions, FaultSelection, RedriveSummary};
-use tailfold_deploy::{Allowances, DeployReport, retry_promotion};
+use tailfold_deploy::{Allowances, DeployReport, PromoteOptions, promote_canary_with};
 use tailfold_protocol::access::Action;
 
 use super::streams::stream_lines;
 use crate::{
     access::Caller,
     error::ApiError,
-    extract::{AppPath, ExpectedDeployment, NoParameters, Path, Query},
+    extract::{AllowChange, AppPath, ExpectedDeployment, NoParameters, Path, Query},
     idempotency_key::ChangeKey,
     lines::LineEncoder,
 };
@@ -36,7 +36,8 @@ pub(super) struct PromoteParameters {
 
 /// Deploy the canary to every workload
 #[utoipa::path(
-    post, path = "/v1/apps/{app}/promote", tag = "applications", params(AppPath, PromoteParameters),
+    post, path = "/v1/apps/{app}/promote", tag = "applications", params(AppPath, PromoteParameters,
+        ("allow_change" = Option<Vec<String>>, Query, description = "A JSON Pointer at which a migration may change values. `*` is any name or index")),
     responses(
         (status = 200, body = DeployReport, description = "Installed in every shard"),
         (status = 409, body = ApiError, description = "The dry run found lost values, failed migrations or new traps"),
@@ -47,6 +48,7 @@ pub(super) async fn promote_canary(
     change_key: ChangeKey,
     ExpectedDeployment(expected_id): ExpectedDeployment,
     Path(AppPath { app }): Path<AppPath>,
+    AllowChange(allowed_changes): AllowChange,
     Query(parameters): Query<PromoteParameters>,
     request: Request,
 ) -> Result<Json<DeployReport>, ApiError> {
@@ -59,8 +61,9 @@ pub(super) async fn promote_canary(
     change_key.check_presence(parameters.idempotent)?;
     let (client, auditor) =
         (&change_key.bind_client(&caller.gateway.audit_client), caller.get_auditor());
-    let actor = caller.get_actor();
-    Ok(Json(retry_promotion(client, &auditor, &app, allowances, actor, expected_id).await?))
+    let options =
+        PromoteOptions { allowances, allowed_changes, actor: caller.get_actor(), expected_id };
+    Ok(Json(promote_canary_with(client, &auditor, &app, options).await?))
 }
 
 #[derive(Deserialize, utoipa::IntoParams)]
@@ -79,13 +82,15 @@ pub(super) struct RollbackParameters {
 /// Each request goes one deployment further back, unless it repeats an `Idempotency-Key`. It takes
 /// effect at once, and `forecast` then counts the workloads that will pause, for at most 5 s.
 #[utoipa::path(
-    post, path = "/v1/apps/{app}/rollback", tag = "applications", params(AppPath, RollbackParameters),
+    post, path = "/v1/apps/{app}/rollback", tag = "applications", params(AppPath, RollbackParameters,
+        ("allow_change" = Option<Vec<String>>, Query, description = "A JSON Pointer at which a migration may change values. `*` is any name or index")),
     responses((status = 200, body = DeployReport, description = "Installed in every shard"))
 )]
 pub(super) async fn roll_back(
     caller: Caller,
     change_key: ChangeKey,
     Path(AppPath { app }): Path<AppPath>,
+    AllowChange(allowed_changes): AllowChange,
     Query(parameters): Query<RollbackParameters>,
     request: Request,
 ) -> Result<Json<DeployReport>, ApiError> {
@@ -94,7 +99,7 @@ pub(super) async fn roll_back(
     change_key.check_presence(parameters.idempotent)?;
     let (gateway, allows_state_change) =
         (&caller.gateway, parameters.allow_state_change == Some(true));
-    let options = CopyOptions { allows_state_change, actor: caller.get_actor() };
+    let options = CopyOptions { allows_state_change, allowed_changes, actor: caller.get_actor() };
     let client = change_key.bind_client(&gateway.client);
     let mut report = tailfold_deploy::roll_back(&client, &app, options).await?;
     report.add_forecast(&gateway.audit_client, &caller.get_auditor(), FORECAST_TIMEOUT).await;

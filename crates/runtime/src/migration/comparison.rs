@@ -1,443 +1,334 @@
-//! Finds the values of an exported state that another one lacks or has changed.
+//! Finds the values of one JSON document that another lacks or has changed. Calls no guest.
 //!
-//! Added fields are no loss. The order of an array is left to `order`, because a hash set has a
-//! different one after each import. Only the parts whose text differs are parsed.
+//! The only differences that it omits are an added name, another order of names, and those at a
+//! declared path. It leaves a reordered array to its caller, because JSON does not tell a set from a list.
 
 use std::{
-    borrow::Cow,
-    collections::{BTreeMap, HashMap, HashSet},
-    hash::{DefaultHasher, Hash, Hasher},
+    collections::{BTreeMap, HashMap, HashSet, VecDeque},
+    rc::Rc,
 };
 
-use serde::Deserialize;
-use serde_json::value::{RawValue, to_raw_value};
+use serde_json::value::RawValue;
+use tailfold_protocol::release::WILDCARD;
 
-const MAX_LOSS_COUNT: usize = 5;
-/// Deeper values are compared by their text, which bounds how often each byte is parsed.
-const MAX_DEPTH: usize = 64;
-const MAX_EXCERPT_BYTES: usize = 200;
-/// The relative difference between two sums of the same `f64` values that counts as rounding. The
-/// precision of `f32` would hide a cent in a balance of 10,000.
-pub(super) const MAX_F64_ERROR: f64 = 1e-12;
+use super::json::{Members, Node, Path, PathHash, Segment, compute_hash, parse_node, visit_values};
 
-/// A bounded part of a state.
-#[derive(Clone, Debug)]
-pub enum Excerpt {
-    Json(Box<RawValue>),
-    Bytes(Vec<u8>),
-}
+/// The remaining tokens of the declared paths that match the path of a value.
+#[derive(Clone)]
+pub struct Declarations<'a>(Vec<&'a [String]>);
 
-impl Excerpt {
-    pub(super) fn from_json(value: &RawValue) -> Self {
-        let text = value.get();
-        if text.len() <= MAX_EXCERPT_BYTES {
-            return Self::Json(value.to_owned());
-        }
-        let prefix = &text[..text.floor_char_boundary(MAX_EXCERPT_BYTES)];
-        let abbreviation = format!("{prefix}… ({} bytes)", text.len());
-        Self::Json(to_raw_value(&abbreviation).expect("a string is JSON"))
+impl<'a> Declarations<'a> {
+    pub fn new(paths: &'a [Vec<String>]) -> Self {
+        Self(paths.iter().map(Vec::as_slice).collect())
+    }
+
+    fn select_child(&self, segment: &Segment<'_>) -> Self {
+        let matches = self.0.iter().filter_map(|tokens| {
+            let (first, rest) = tokens.split_first()?;
+            (first == WILDCARD || *first == segment.to_token()).then_some(rest)
+        });
+        Self(matches.collect())
+    }
+
+    /// Returns whether the value may change as a whole.
+    pub fn covers_value(&self) -> bool {
+        self.0.iter().any(|tokens| tokens.is_empty())
     }
 }
 
-/// A value that a migration loses or changes.
-#[derive(Clone, Debug)]
-pub struct LostValue {
-    /// A JSON Pointer, or `/bytes/OFFSET` in a state that is not JSON. It can contain map keys.
-    pub path: String,
-    /// The longest prefix of `path` that the initial state has, and that therefore reveals no input.
-    pub field_path: String,
-    pub before: Excerpt,
-    pub after: Option<Excerpt>,
+/// A value that is absent or different afterward.
+pub struct Change<'a> {
+    pub path: Rc<Path<'a>>,
+    pub before: &'a RawValue,
+    pub after: Option<&'a RawValue>,
+    /// Set for an absent name.
+    pub siblings: Siblings,
 }
 
-impl LostValue {
-    /// Returns whether the value is a float that has changed by at most the fraction `max_error`.
-    pub(super) fn is_rounding_error(&self, max_error: f64) -> bool {
-        let (Excerpt::Json(before), Some(Excerpt::Json(after))) = (&self.before, &self.after)
-        else {
-            return false;
-        };
-        let texts = [before.get(), after.get()];
-        let [Ok(before), Ok(after)] = texts.map(str::parse::<f64>) else { return false };
-        texts.iter().any(|text| text.contains(['.', 'e']))
-            && (before - after).abs() <= max_error * before.abs().max(1.0)
-    }
+/// What has happened to the other names of an object that lacks one afterward.
+#[derive(Clone, Copy, Default)]
+pub struct Siblings {
+    pub has_added_name: bool,
+    pub has_kept_name: bool,
 }
 
-/// A field name, which is copied only if it has an escape sequence.
-#[derive(PartialEq, Eq, PartialOrd, Ord, Deserialize)]
-pub(super) struct Name<'a>(#[serde(borrow)] pub Cow<'a, str>);
-
-/// One level of a JSON value.
-pub(super) enum Node<'a> {
-    Object(BTreeMap<Name<'a>, &'a RawValue>),
-    Array(Vec<&'a RawValue>),
-    Scalar(&'a str),
+/// An array that has its elements in another order afterward.
+pub struct Reordering<'a> {
+    pub path: Rc<Path<'a>>,
+    /// The elements before and afterward. There are at least two.
+    pub elements: [Vec<&'a RawValue>; 2],
+    /// The index afterward of each element.
+    new_indexes: Vec<usize>,
+    declarations: Declarations<'a>,
 }
 
-pub(super) fn parse_node(value: &RawValue, depth: usize) -> Node<'_> {
-    let text = value.get();
-    let node = match text.as_bytes()[0] {
-        b'{' if depth < MAX_DEPTH => serde_json::from_str(text).map(Node::Object).ok(),
-        b'[' if depth < MAX_DEPTH => serde_json::from_str(text).map(Node::Array).ok(),
-        _ => None,
-    };
-    // An integer that becomes a float keeps its value.
-    node.unwrap_or(Node::Scalar(text.strip_suffix(".0").unwrap_or(text)))
-}
-
-/// Returns whether `text` holds no value that could be lost.
-pub fn is_empty_value(text: &[u8]) -> bool {
-    matches!(text, b"" | b"null" | b"[]" | b"{}")
-}
-
-/// Returns the first few values of `before` that `after` lacks or has changed. A field may be absent
-/// if it has its value in `initial`, the state of the module of `before` without any input.
-pub fn list_losses(before: &[u8], after: &[u8], initial: Option<&[u8]>) -> Vec<LostValue> {
-    list_losses_except(before, after, initial, &|_| false)
-}
-
-/// Like [`list_losses`], without the JSON values for which `is_ignored` holds.
-pub(super) fn list_losses_except(
-    before: &[u8],
-    after: &[u8],
-    initial: Option<&[u8]>,
-    is_ignored: &dyn Fn(&LostValue) -> bool,
-) -> Vec<LostValue> {
-    if before == after {
-        return Vec::new();
-    }
-    match (serde_json::from_slice(before), serde_json::from_slice(after)) {
-        (Ok(before), Ok(after)) => {
-            let initial = initial.and_then(|initial| serde_json::from_slice(initial).ok());
-            let mut comparison = Comparison { is_ignored: Some(is_ignored), ..Default::default() };
-            comparison.compare_values(before, Some(after), initial);
-            comparison.losses
-        }
-        // A binary state can gain fields at its end.
-        _ if after.starts_with(before) => Vec::new(),
-        _ => {
-            let index = before.iter().zip(after).take_while(|(left, right)| left == right).count();
-            let start = index - index % MAX_EXCERPT_BYTES;
-            let [before, after] = [before, after].map(|bytes| {
-                Excerpt::Bytes(bytes[start..bytes.len().min(start + MAX_EXCERPT_BYTES)].into())
-            });
-            let path = format!("/bytes/{start}");
-            vec![LostValue { path, field_path: String::new(), before, after: Some(after) }]
-        }
-    }
-}
-
-/// Returns the first few values of `before` that `after` has reset: to their value in `initial`, or in
-/// an entry of a map to zero or an empty value. That is how an import fills a field that it did not read.
-pub(super) fn list_resets_except(
-    before: &[u8],
-    after: &[u8],
-    initial: Option<&[u8]>,
-    is_ignored: &dyn Fn(&LostValue) -> bool,
-) -> Vec<LostValue> {
-    let mut comparison = Comparison { is_ignored: Some(is_ignored), ..Default::default() };
-    if let (Ok(before), Ok(after)) = (serde_json::from_slice(before), serde_json::from_slice(after))
-    {
-        let initial = initial.and_then(|initial| serde_json::from_slice(initial).ok());
-        comparison.find_resets(before, after, initial);
-    }
-    comparison.losses
-}
-
-/// Like [`list_losses_except`] for JSON, without what can be a change of the layout: a removed field, and
-/// a value of another type.
-pub(super) fn list_overwrites(
-    before: &[u8],
-    after: &[u8],
-    initial: Option<&[u8]>,
-    is_ignored: &dyn Fn(&LostValue) -> bool,
-) -> Vec<LostValue> {
-    let mut comparison = Comparison {
-        is_ignored: Some(&|loss| loss.is_rounding_error(MAX_F64_ERROR) || is_ignored(loss)),
-        ignores_layout: true,
-        ..Default::default()
-    };
-    if let (Ok(before), Ok(after)) = (serde_json::from_slice(before), serde_json::from_slice(after))
-    {
-        let initial = initial.and_then(|initial| serde_json::from_slice(initial).ok());
-        comparison.compare_values(before, Some(after), initial);
-    }
-    comparison.losses
-}
-
-pub(super) fn is_reset(after: &str, initial: Option<&str>) -> bool {
-    match (initial, after) {
-        (Some(initial), text) => initial == text,
-        (None, "0" | "0.0" | "false" | "\"\"") => true,
-        (None, text) => is_empty_value(text.as_bytes()),
-    }
-}
-
-/// Returns whether both values have a JSON type, and not the same one. `null` belongs to every type.
-pub(super) fn have_different_types(values: [&RawValue; 2]) -> bool {
-    let [before, after] = values.map(|value| match value.get().as_bytes()[0] {
-        b'n' => None,
-        b't' | b'f' => Some(b't'),
-        first @ (b'"' | b'[' | b'{') => Some(first),
-        _ => Some(b'0'),
-    });
-    before.zip(after).is_some_and(|(before, after)| before != after)
-}
-
+/// A comparison, which is complete once [`Self::take_reorderings`] returns nothing.
 #[derive(Default)]
-struct Comparison<'a> {
-    is_ignored: Option<&'a dyn Fn(&LostValue) -> bool>,
-    ignores_layout: bool,
-    losses: Vec<LostValue>,
-    /// The path of the current value, and whether the initial state has each segment.
-    segments: Vec<(String, bool)>,
+pub struct Comparison<'a> {
+    pub changes: Vec<Change<'a>>,
+    /// Whether a set or the names of an object have another order.
+    pub has_other_order: bool,
+    /// By [`Path::array_depth`].
+    reorderings: BTreeMap<usize, Vec<Reordering<'a>>>,
 }
 
-impl Comparison<'_> {
-    fn find_resets(&mut self, before: &RawValue, after: &RawValue, initial: Option<&RawValue>) {
-        if self.losses.len() >= MAX_LOSS_COUNT || before.get() == after.get() {
-            return;
+impl<'a> Comparison<'a> {
+    pub fn new(before: &'a RawValue, after: &'a RawValue, declarations: Declarations<'a>) -> Self {
+        let mut comparison = Self::default();
+        if !declarations.covers_value() {
+            comparison.compare_values(Rc::default(), [before, after], declarations);
         }
-        if is_reset(after.get(), initial.map(RawValue::get)) {
-            return self.compare_values(before, Some(after), initial);
+        comparison
+    }
+
+    pub fn has_reorderings(&self) -> bool {
+        !self.reorderings.is_empty()
+    }
+
+    /// Removes the outermost undecided arrays, none of which contains another. The caller must pass
+    /// each to [`Self::compare_elements`].
+    pub fn take_reorderings(&mut self) -> Option<Vec<Reordering<'a>>> {
+        self.reorderings.pop_first().map(|(_, arrays)| arrays)
+    }
+
+    /// Compares each element of a set with its counterpart, and each of a list with that at its index.
+    pub fn compare_elements(&mut self, array: Reordering<'a>, is_set: bool) {
+        let Reordering { path, elements: [old, new], new_indexes, declarations } = array;
+        self.has_other_order |= is_set;
+        for (index, element) in old.into_iter().enumerate() {
+            let pair = [element, new[if is_set { new_indexes[index] } else { index }]];
+            self.compare_child(&path, Segment::Index(index), pair, &declarations);
         }
-        let depth = self.segments.len();
-        let initial = initial.map_or(Node::Object(BTreeMap::new()), |node| parse_node(node, depth));
-        if let (Node::Object(before), Node::Object(after), Node::Object(initial)) =
-            (parse_node(before, depth), parse_node(after, depth), initial)
-        {
-            for (name, before) in before {
-                let Some(after) = after.get(&name) else { continue };
-                let initial = initial.get(&name).copied();
-                self.segments.push((name.0.into_owned(), initial.is_some()));
-                self.find_resets(before, after, initial);
-                self.segments.pop();
-            }
+    }
+
+    /// Completes the comparison with one decision for all reordered arrays.
+    pub fn finish_with_order(mut self, are_sets: bool) -> Self {
+        while let Some(arrays) = self.take_reorderings() {
+            arrays.into_iter().for_each(|array| self.compare_elements(array, are_sets));
         }
+        self
     }
 
     fn compare_child(
         &mut self,
-        name: &str,
-        before: &RawValue,
-        after: Option<&RawValue>,
-        initial: Option<&RawValue>,
+        parent: &Rc<Path<'a>>,
+        segment: Segment<'a>,
+        values: [&'a RawValue; 2],
+        declarations: &Declarations<'a>,
     ) {
-        if self.losses.len() < MAX_LOSS_COUNT
-            && after.is_none_or(|after| after.get() != before.get())
-        {
-            self.segments.push((name.to_owned(), initial.is_some()));
-            self.compare_values(before, after, initial);
-            self.segments.pop();
+        if values[0].get() != values[1].get() {
+            let declarations = declarations.select_child(&segment);
+            if !declarations.covers_value() {
+                self.compare_values(parent.append_segment(segment), values, declarations);
+            }
         }
     }
 
     fn compare_values(
         &mut self,
-        before: &RawValue,
-        after: Option<&RawValue>,
-        initial: Option<&RawValue>,
+        path: Rc<Path<'a>>,
+        [before, after]: [&'a RawValue; 2],
+        declarations: Declarations<'a>,
     ) {
-        if self.ignores_layout
-            && after.is_some_and(|after| {
-                have_different_types([before, after])
-                    && !is_reset(after.get(), initial.map(RawValue::get))
-            })
-        {
-            return;
-        }
-        let depth = self.segments.len();
-        match after.map(|after| (parse_node(before, depth), parse_node(after, depth))) {
-            None if initial.is_some_and(|initial| initial.get() == before.get()) => {}
-            None if depth == 1 && is_empty_value(before.get().as_bytes()) => {}
-            Some((Node::Scalar(before), Node::Scalar(after))) if before == after => {}
-            Some((Node::Object(before), Node::Object(after))) => {
-                let initial = match initial.map(|initial| parse_node(initial, depth)) {
-                    Some(Node::Object(fields)) => Some(fields),
-                    _ => None,
-                };
-                // A map starts empty. The names of any other object can be fields, also those that
-                // only another variant of an enum has.
-                let is_map = initial.as_ref().is_some_and(BTreeMap::is_empty);
-                for (name, before) in before {
-                    let after = after.get(&name).copied();
-                    if self.ignores_layout && after.is_none() && !is_map {
-                        continue;
-                    }
-                    let initial = initial.as_ref().and_then(|fields| fields.get(&name).copied());
-                    self.compare_child(&name.0, before, after, initial);
-                }
+        let is_declared = |index| declarations.select_child(&Segment::Index(index)).covers_value();
+        match (parse_node(before, path.depth), parse_node(after, path.depth)) {
+            (Node::Scalar(old), Node::Scalar(new)) if old == new => {}
+            (Node::Object(old), Node::Object(new)) => {
+                self.compare_objects(&path, old, &new, &declarations)
             }
-            Some((Node::Array(before), Node::Array(after))) if after.len() <= before.len() => {
-                let (lost, replacements) =
-                    list_unmatched_elements(&before, &after, depth + 1, self.ignores_layout);
-                let mut replacements = replacements.into_iter().map(|index| after[index]);
-                for index in lost {
-                    self.compare_child(
-                        &index.to_string(),
-                        before[index],
-                        replacements.next(),
-                        None,
-                    );
-                }
+            (Node::Array(old), Node::Array(new))
+                if (old.len().min(new.len())..old.len().max(new.len())).all(is_declared) =>
+            {
+                self.compare_arrays(path, [old, new], declarations)
             }
             _ => {
-                let field_count =
-                    self.segments.iter().take_while(|(_, is_field)| *is_field).count();
-                let loss = LostValue {
-                    path: format_pointer(&self.segments),
-                    field_path: format_pointer(&self.segments[..field_count]),
-                    before: Excerpt::from_json(before),
-                    after: after.map(Excerpt::from_json),
-                };
-                if !self.is_ignored.is_some_and(|is_ignored| is_ignored(&loss)) {
-                    self.losses.push(loss);
-                }
+                let (after, siblings) = (Some(after), Siblings::default());
+                self.changes.push(Change { path, before, after, siblings });
             }
+        }
+    }
+
+    fn compare_objects(
+        &mut self,
+        path: &Rc<Path<'a>>,
+        old: Members<'a>,
+        new: &Members<'a>,
+        declarations: &Declarations<'a>,
+    ) {
+        let new_indexes = Vec::from_iter(old.keys().map(|name| new.get_index_of(name)));
+        let kept_count = new_indexes.iter().flatten().count();
+        self.has_other_order |= !new_indexes.iter().flatten().is_sorted();
+        let siblings =
+            Siblings { has_added_name: kept_count < new.len(), has_kept_name: kept_count > 0 };
+        for ((name, before), new_index) in old.into_iter().zip(new_indexes) {
+            let segment = Segment::Name(name);
+            if let Some(index) = new_index {
+                self.compare_child(path, segment, [before, new[index]], declarations);
+            } else if !declarations.select_child(&segment).covers_value() {
+                let path = path.append_segment(segment);
+                self.changes.push(Change { path, before, after: None, siblings });
+            }
+        }
+    }
+
+    fn compare_arrays(
+        &mut self,
+        path: Rc<Path<'a>>,
+        elements: [Vec<&'a RawValue>; 2],
+        declarations: Declarations<'a>,
+    ) {
+        if let Some(new_indexes) = find_permutation(&elements, &path, &declarations) {
+            let arrays = self.reorderings.entry(path.array_depth).or_default();
+            return arrays.push(Reordering { path, elements, new_indexes, declarations });
+        }
+        let [old, new] = elements;
+        for (index, pair) in old.into_iter().zip(new).enumerate() {
+            self.compare_child(&path, Segment::Index(index), pair.into(), &declarations);
         }
     }
 }
 
-pub(super) fn format_pointer(segments: &[(String, bool)]) -> String {
-    let escape_name = |name: &str| name.replace('~', "~0").replace('/', "~1");
-    segments.iter().fold(String::new(), |pointer, (name, _)| pointer + "/" + &escape_name(name))
+/// Returns the new index of each element, if each has a counterpart and any has moved. The result only
+/// selects the pairs to compare, so a wrong one hides no change.
+fn find_permutation(
+    elements: &[Vec<&RawValue>; 2],
+    path: &Path<'_>,
+    declarations: &Declarations<'_>,
+) -> Option<Vec<usize>> {
+    let count = elements[0].len();
+    if count < 2 || count != elements[1].len() {
+        return None;
+    }
+    let (root, depth) = (PathHash::default(), path.depth + 1);
+    let [old_paths, new_paths] = elements.each_ref().map(|side| {
+        let mut paths = HashSet::new();
+        for element in side {
+            visit_values(element, root, depth, &mut |_, path, _| _ = paths.insert(path));
+        }
+        paths
+    });
+    let shared_paths = &old_paths & &new_paths;
+    let [old, new] = elements.each_ref().map(|side| {
+        Vec::from_iter(side.iter().enumerate().map(|(index, element)| {
+            let declarations = declarations.select_child(&Segment::Index(index));
+            hash_shared_values(element, root, depth, &declarations, &shared_paths)
+        }))
+    });
+    let (mut new_indexes, mut is_paired) = (vec![None; count], vec![false; count]);
+    // Elements that differ in the order of their own arrays are paired only after the equal ones.
+    for variant in 0..2 {
+        let mut candidates = HashMap::<_, VecDeque<_>>::new();
+        for index in (0..count).filter(|index| !is_paired[*index]) {
+            candidates.entry(new[index][variant]).or_default().push_back(index);
+        }
+        for (new_index, hashes) in new_indexes.iter_mut().zip(&old) {
+            if new_index.is_none() {
+                *new_index = candidates.get_mut(&hashes[variant]).and_then(VecDeque::pop_front);
+                new_index.iter().for_each(|index| is_paired[*index] = true);
+            }
+        }
+    }
+    new_indexes.into_iter().collect::<Option<Vec<_>>>().filter(|indexes| !indexes.is_sorted())
 }
 
-/// Pairs the elements that are equal apart from added fields, and from removed ones if
-/// `ignores_removed_fields`. Returns the indices of the others.
-fn list_unmatched_elements(
-    before: &[&RawValue],
-    after: &[&RawValue],
-    depth: usize,
-    ignores_removed_fields: bool,
-) -> (Vec<usize>, Vec<usize>) {
-    let kept_names = ignores_removed_fields.then(|| collect_names(after, depth));
-    let mut names = HashSet::new();
-    let mut record_name = |name: &str| {
-        kept_names.as_ref().is_none_or(|kept_names| kept_names.contains(name))
-            && (names.contains(name) || names.insert(name.to_owned()))
-    };
-    let before = hash_values(before, depth, false, &mut record_name);
-    let after = hash_values(after, depth, false, &mut |name| names.contains(name));
-    let list_surplus = |hashes: &[u64], others: &[u64]| {
-        let mut counts = HashMap::<_, usize>::with_capacity(others.len());
-        others.iter().for_each(|&hash| *counts.entry(hash).or_default() += 1);
-        let is_surplus = |&index: &usize| {
-            let count = counts.get_mut(&hashes[index]).filter(|count| **count > 0);
-            count.map(|count| *count -= 1).is_none()
-        };
-        (0..hashes.len()).filter(is_surplus).collect::<Vec<_>>()
-    };
-    let lost = list_surplus(&before, &after);
-    let replacements = if lost.is_empty() { Vec::new() } else { list_surplus(&after, &before) };
-    (lost, replacements)
-}
-
-/// Returns the names in all objects within `values`.
-pub(super) fn collect_names(values: &[&RawValue], depth: usize) -> HashSet<String> {
-    let mut names = HashSet::new();
-    let record_name = &mut |name: &str| names.contains(name) || names.insert(name.to_owned());
-    hash_values(values, depth, false, record_name);
-    names
-}
-
-/// Hashes each of `values` without the fields for which `is_included` fails. The order of their
-/// arrays counts only if `is_ordered`.
-pub(super) fn hash_values(
-    values: &[&RawValue],
-    depth: usize,
-    is_ordered: bool,
-    is_included: &mut dyn FnMut(&str) -> bool,
-) -> Vec<u64> {
-    values.iter().map(|value| hash_value(value, depth, is_ordered, is_included)).collect()
-}
-
-fn hash_value(
+/// Hashes `value` with and without the order of its arrays. Omits the declared values, and the names
+/// whose path is not among `shared_paths`.
+fn hash_shared_values(
     value: &RawValue,
+    path: PathHash,
     depth: usize,
-    is_ordered: bool,
-    is_included: &mut dyn FnMut(&str) -> bool,
-) -> u64 {
-    let mut hasher = DefaultHasher::new();
-    match parse_node(value, depth) {
-        Node::Scalar(text) => text.hash(&mut hasher),
-        Node::Array(elements) => {
-            let hashes = hash_values(&elements, depth + 1, is_ordered, is_included);
-            match is_ordered {
-                true => hashes.hash(&mut hasher),
-                false => hashes.into_iter().fold(0, u64::wrapping_add).hash(&mut hasher),
-            }
+    declarations: &Declarations<'_>,
+    shared_paths: &HashSet<PathHash>,
+) -> [u64; 2] {
+    if declarations.covers_value() {
+        return [0; 2];
+    }
+    let mut sums = [0u64; 2];
+    let mut add_child = |segment: Segment<'_>, child| {
+        let (path, declarations) =
+            (path.append_segment(&segment), declarations.select_child(&segment));
+        let index = if let Segment::Index(index) = segment { Some(index) } else { None };
+        if shared_paths.contains(&path) && !declarations.covers_value() {
+            let [ordered, unordered] =
+                hash_shared_values(child, path, depth + 1, &declarations, shared_paths);
+            sums[0] = sums[0].wrapping_add(compute_hash((path, index, ordered)));
+            sums[1] = sums[1].wrapping_add(compute_hash((path, unordered)));
         }
-        Node::Object(fields) => {
-            for (Name(name), field) in fields {
-                if is_included(&name) {
-                    (name, hash_value(field, depth + 1, is_ordered, is_included)).hash(&mut hasher);
-                }
-            }
+    };
+    match parse_node(value, depth) {
+        Node::Scalar(text) => return [compute_hash(text); 2],
+        Node::Array(elements) => (elements.into_iter().enumerate())
+            .for_each(|(index, element)| add_child(Segment::Index(index), element)),
+        Node::Object(members) => {
+            members.into_iter().for_each(|(name, member)| add_child(Segment::Name(name), member))
         }
     }
-    hasher.finish()
+    sums
 }
 
 #[cfg(test)]
 mod tests {
-    use super::*;
+    use super::{super::json::parse_document, *};
+
+    fn list_paths(before: &str, after: &str, declared: &[&str], are_sets: bool) -> Vec<String> {
+        let declared = Vec::from_iter(
+            declared.iter().map(|path| path.split('/').skip(1).map(String::from).collect()),
+        );
+        let [before, after] = [before, after].map(|text| parse_document(text.as_bytes()).unwrap());
+        let comparison = Comparison::new(before, after, Declarations::new(&declared));
+        let format_path = |change: &Change<'_>| {
+            let segments = change.path.list_segments().into_iter();
+            segments.fold(String::new(), |text, segment| text + "/" + &segment.to_token())
+        };
+        comparison.finish_with_order(are_sets).changes.iter().map(format_path).collect()
+    }
 
     #[test]
     fn finds_lost_and_changed_values_only() {
         for (before, after, expected) in [
             (r#"{"a":1}"#, r#"{"b":2,"a":1.0}"#, &[][..]),
-            (r#"{"a":1,"unused":null}"#, r#"{"a":1}"#, &[]),
+            (r#"{"a":1,"unused":null}"#, r#"{"a":1}"#, &["/unused"]),
             (r#"{"ids":[1,2,3]}"#, r#"{"ids":[3,1,2]}"#, &[]),
             (r#"[{"a":1},{"a":2}]"#, r#"[{"a":2,"b":0},{"a":1,"b":0}]"#, &[]),
-            ("\u{1}\0", "\u{1}\0\0\0", &[]),
+            (r#"[{"a":1,"b":0},{"a":2,"b":0}]"#, r#"[{"a":2},{"a":1}]"#, &["/0/b", "/1/b"]),
             (r#"{"balance":7}"#, r#"{"funds":0}"#, &["/balance"]),
             (r#"{"ids":{"p1":null}}"#, r#"{"ids":{}}"#, &["/ids/p1"]),
             (r#"{"ids":[1,1,2]}"#, r#"{"ids":[1,2,2]}"#, &["/ids/1"]),
             (r#"{"ids":[1]}"#, r#"{"ids":[1,1]}"#, &["/ids"]),
             (r#"[{"a":1},{"a":2}]"#, r#"[{"a":1},{"a":3}]"#, &["/1/a"]),
-            (r#"{"M\u00fcller":1}"#, r#"{"Müller":1}"#, &[]),
+            (r#"{"M\u00fcller":"\u00fc"}"#, r#"{"Müller":"ü"}"#, &[]),
+            (r#"{"a":{"b":1,"b":2}}"#, r#"{"a":{"b":2}}"#, &["/a"]),
+            (r#"["1","1.0"]"#, r#"[1,"1"]"#, &["/0", "/1"]),
+            ("[[1,2],[3,4]]", "[[4,3],[1,2]]", &[]),
             ("18446744073709551617", "18446744073709551616", &[""]),
-            ("\u{1}\0", "\0\0", &["/bytes/0"]),
         ] {
-            let losses = list_losses(before.as_bytes(), after.as_bytes(), None);
-            let paths: Vec<_> = losses.iter().map(|loss| &loss.path).collect();
-            assert_eq!(paths, expected, "before={before}, after={after}");
+            assert_eq!(list_paths(before, after, &[], true), expected, "{before} {after}");
         }
     }
 
     #[test]
-    fn accepts_the_removal_of_a_field_only_with_its_initial_value() {
-        let initial = br#"{"limit":100,"fees":{"rate":0,"paid":0},"cards":{}}"#;
-        for (before, after, expected) in [
-            (r#"{"limit":100,"fees":{"rate":0,"paid":3}}"#, r#"{"fees":{"paid":3}}"#, &[][..]),
-            (r#"{"limit":0}"#, "{}", &[("/limit", "/limit")]),
-            (r#"{"limit":100}"#, r#"{"limit":0}"#, &[("/limit", "/limit")]),
-            (r#"{"fees":{"rate":0,"paid":3}}"#, "{}", &[("/fees", "/fees")]),
-            (r#"{"cards":{"4111":0}}"#, r#"{"cards":{}}"#, &[("/cards/4111", "/cards")]),
+    fn a_declaration_covers_its_values_and_no_others() {
+        let (before, after) =
+            (r#"{"m":{"x":{"a":1,"b":1},"y":{"a":1}}}"#, r#"{"m":{"x":{"b":2}}}"#);
+        for (declared, expected) in [
+            (&["/m/*/a"][..], &["/m/x/b", "/m/y"][..]),
+            (&["/m/x", "/m/y/a/c"], &["/m/y"]),
+            (&["/m/*"], &[]),
+            (&[""], &[]),
         ] {
-            let losses = list_losses(before.as_bytes(), after.as_bytes(), Some(initial));
-            let paths = losses.iter().map(|loss| (loss.path.as_str(), loss.field_path.as_str()));
-            assert_eq!(paths.collect::<Vec<_>>(), expected, "before={before}, after={after}");
+            assert_eq!(list_paths(before, after, declared, false), expected, "{declared:?}");
         }
+        assert_eq!(list_paths("[1,2]", "[3,2,5]", &["/2"], false), ["/0"]);
+        assert_eq!(list_paths("[1,2]", "[2,1]", &["/1"], false), ["/0"]);
+        let (before, after) = (r#"[{"a":1,"b":1},{"a":2,"b":2}]"#, r#"[{"a":2,"b":7},{"a":1}]"#);
+        assert!(list_paths(before, after, &["/*/b"], true).is_empty());
+        assert_eq!(list_paths(before, after, &["/*/b"], false), ["/0/a", "/1/a"]);
     }
 
     #[test]
     fn compares_deep_nesting_without_exhausting_the_stack() {
-        let [before, after] = [1, 2].map(|value| {
-            format!("{}{value}{}", "[".repeat(10_000), "]".repeat(10_000)).into_bytes()
-        });
-        assert_eq!(list_losses(&before, &after, None).len(), 1);
-    }
-
-    #[test]
-    fn a_lost_cent_is_no_rounding_error() {
-        for (before, after, expected) in
-            [("14.750000000000002", "14.75", true), ("2499999.99", "2500000.0", false)]
-        {
-            let losses = list_losses(before.as_bytes(), after.as_bytes(), None);
-            assert_eq!(losses[0].is_rounding_error(MAX_F64_ERROR), expected, "before={before}");
-        }
+        let [before, after] =
+            [1, 2].map(|value| format!("{}{value}{}", "[0,".repeat(10_000), "]".repeat(10_000)));
+        assert_eq!(list_paths(&before, &after, &[], true).len(), 1);
     }
 }

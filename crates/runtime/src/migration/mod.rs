@@ -4,18 +4,23 @@
 //! limits. The check leaves both instances unchanged, so no history depends on it.
 
 mod answers;
+mod changed_paths;
+mod check;
 mod comparison;
-mod layout;
+mod initial_state;
+mod json;
 mod loss;
-mod order;
+#[cfg(test)]
+mod properties;
+mod sets;
 
 use tailfold_module::format::Entry;
 use tailfold_protocol::{deployment::GuestLimits, version::FormatVersion};
 
+use self::check::{Check, Exports, Modules, Side};
 pub use self::{
-    answers::Answers,
-    comparison::{Excerpt, LostValue, is_empty_value, list_losses},
-    loss::StateLoss,
+    changed_paths::ChangedPaths,
+    loss::{Excerpt, LostValue, StateLoss},
 };
 use crate::{
     Program, RuntimeError,
@@ -37,7 +42,17 @@ pub fn compute_max_memory_bytes(limits: &GuestLimits) -> u64 {
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum LossCheck {
     Run,
+    /// For a dry run: also reports a changed answer of `query` whose values the export keeps.
+    RunWithAnswers,
     Skip,
+}
+
+/// The two texts in which a module shows its state.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+enum View {
+    Export,
+    /// The answer to an empty query.
+    Query,
 }
 
 impl LossCheck {
@@ -117,10 +132,37 @@ impl<'a> Migration<'a> {
             Err(failure) => return Ok(Err(failure)),
         };
         let loss = match check {
-            LossCheck::Run => self.find_loss(instance, &state, &mut imported, timer_count)?,
             LossCheck::Skip => None,
+            check => self.find_loss([instance, &mut imported], &state, timer_count, check)?,
         };
         Ok(Ok(Transfer { instance: Some(imported), loss }))
+    }
+
+    /// Compares `before`, the export of `instance`, with that of `imported`. Leaves both unchanged.
+    fn find_loss(
+        &mut self,
+        [instance, imported]: [&mut Instance; 2],
+        before: &[u8],
+        timer_count: usize,
+        check: LossCheck,
+    ) -> Result<Option<StateLoss>, RuntimeError> {
+        let after = match self.target.get_module().has_entry(Entry::ExportState) {
+            true => self
+                .export_state(imported)?
+                .map_err(|fault| format!("export_state failed: {fault}")),
+            false => Err("the new module does not export `export_state`".into()),
+        };
+        let mut loss = StateLoss::default();
+        match after {
+            Err(reason) if !before.is_empty() => loss.export_failure = Some(reason),
+            after => {
+                let exports = Exports { before, after: after.as_deref().unwrap_or_default() };
+                let mut checker = Check { deployment: self.target.get_deployment(), modules: self };
+                loss = checker.find_loss([instance, imported], exports, check)?;
+            }
+        }
+        loss.timer_count = if self.target.has_timer_handler() { 0 } else { timer_count };
+        Ok(Some(loss).filter(|loss| !loss.is_empty()))
     }
 
     fn get_target_limits(&self) -> &'a GuestLimits {
@@ -221,23 +263,8 @@ impl<'a> Migration<'a> {
         source_memory_bytes: usize,
     ) -> Result<Result<Instance, MigrationFailure>, RuntimeError> {
         let mut instance = program.create_instance()?;
-        Ok(self
-            .call_import(&mut instance, entry, state, source_memory_bytes, 0)?
-            .map(|()| instance))
-    }
-
-    /// `retained_bytes` is the memory of an earlier state that `instance` holds until the import ends.
-    /// After a failure, `instance` must be discarded.
-    fn call_import(
-        &mut self,
-        instance: &mut Instance,
-        entry: Entry,
-        state: &[u8],
-        source_memory_bytes: usize,
-        retained_bytes: usize,
-    ) -> Result<Result<(), MigrationFailure>, RuntimeError> {
         let is_chunked = entry == Entry::ImportStateChunks;
-        let buffer_bytes = retained_bytes + if is_chunked { 0 } else { state.len() };
+        let buffer_bytes = if is_chunked { 0 } else { state.len() };
         let state_bytes = instance.get_memory_bytes() + state.len();
         let budget = self.compute_import_budget(source_memory_bytes, state_bytes, buffer_bytes);
         let mut call = Call::new(&[], state, budget)?;
@@ -248,12 +275,45 @@ impl<'a> Migration<'a> {
         Ok(match result.fault {
             None => {
                 instance.commit_call(&mut call)?;
-                Ok(())
+                Ok(instance)
             }
             Some(fault) => Err(MigrationFailure {
                 reason: format!("import_state failed: {fault}"),
                 detail: call.find_abort_detail(),
             }),
         })
+    }
+}
+
+impl Modules for Migration<'_> {
+    type Instance = Instance;
+
+    fn create_instance(&mut self, side: Side) -> Result<Instance, RuntimeError> {
+        match side {
+            Side::Source => self.source.create_instance(),
+            Side::Target => self.target.create_instance(),
+        }
+    }
+
+    fn import_into_source(&mut self, state: &[u8]) -> Result<Option<Instance>, RuntimeError> {
+        if !self.source.get_module().has_entry(Entry::ImportState) {
+            return Ok(None);
+        }
+        Ok(self.import_state(self.source, state, 0)?.ok())
+    }
+
+    fn read_view(
+        &mut self,
+        instance: &mut Instance,
+        view: View,
+    ) -> Result<Option<Vec<u8>>, RuntimeError> {
+        let entry = match view {
+            View::Export => Entry::ExportState,
+            View::Query => Entry::Query,
+        };
+        if !instance.get_program().get_module().has_entry(entry) {
+            return Ok(None);
+        }
+        Ok(self.read_state(instance, entry)?.ok())
     }
 }

@@ -6,6 +6,7 @@ mod effects;
 mod examples;
 mod instrumenter;
 mod migration;
+mod migration_check;
 mod rejection;
 mod sdk;
 mod snapshot;

@@ -40,10 +40,13 @@ fn start_workload(source: impl AsRef<[u8]>, input: &[u8]) -> Workload {
     workload
 }
 
-/// Returns the reason for which the workload would pause.
+/// Returns the reason for which the workload would pause in a rollback to `target`.
 fn find_loss(source: &str, input: &str, target: &str) -> Option<String> {
     let mut workload = start_workload(source, input.as_bytes());
-    match workload.migrate_to(&load_deployment(target, 2, LIMITS)).unwrap() {
+    let module = RUNTIME.prepare_module(target.as_bytes(), &LIMITS).unwrap();
+    let deployment =
+        Deployment { is_rollback: true, ..module.create_deployment(DeploymentId(2), LIMITS) };
+    match workload.migrate_to(&RUNTIME.load_program(&deployment, &module.bytes).unwrap()).unwrap() {
         MigrationVerdict::Migrated => None,
         MigrationVerdict::ChangedState { reason } => Some(reason),
         MigrationVerdict::Failed { reason } => panic!("the migration failed: {reason}"),
@@ -51,10 +54,12 @@ fn find_loss(source: &str, input: &str, target: &str) -> Option<String> {
 }
 
 #[test]
-fn a_binary_state_loses_a_field_unless_the_old_module_restores_it() {
+fn a_binary_state_keeps_its_bytes_except_an_initial_suffix_in_a_rollback() {
     let (narrow, wide) = (build_buffer_module("a"), build_buffer_module("a-"));
     assert_eq!(find_loss(&narrow, "x", &wide), None);
     assert_eq!(find_loss(&wide, "x", &narrow), None);
+    let verdict = start_workload(&wide, b"x").migrate_to(&load_deployment(&narrow, 2, LIMITS));
+    assert!(matches!(verdict.unwrap(), MigrationVerdict::ChangedState { .. }));
     let expected = "values are lost or changed in the exported state";
     assert_eq!(find_loss(&wide, "xy", &narrow).as_deref(), Some(expected));
     assert_eq!(find_loss(&narrow, "x", &build_constant_module("b")).as_deref(), Some(expected));

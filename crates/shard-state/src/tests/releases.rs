@@ -66,7 +66,7 @@ impl TestCluster {
     /// Returns the module that the rollback deploys.
     fn roll_back(&mut self) -> Option<u8> {
         let result = self.apply_change(|applications, map| {
-            applications.roll_back(map, "app", false, Timestamp(0))
+            applications.roll_back(map, "app", false, &Default::default(), Timestamp(0))
         });
         Some(result.ok()?.module_hash.0[0])
     }
@@ -203,7 +203,7 @@ fn a_canary_governs_its_keys_until_it_is_promoted_or_rolled_back() {
     cluster.deploy_canary(3, "other");
     let mut promote_canary = || {
         cluster.apply_change(|applications, map| {
-            applications.promote_canary(map, "app", false, Timestamp(0))
+            applications.promote_canary(map, "app", false, &Default::default(), Timestamp(0))
         })
     };
     assert_eq!(promote_canary().unwrap().module_hash, Digest([3; 32]));

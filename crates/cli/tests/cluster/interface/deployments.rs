@@ -44,7 +44,7 @@ async fn refuses_an_upgrade_that_harms_one_workload_of_many() {
     );
     for (module, expected) in [
         (build_module(r#"{"funds":#}"#, "", "(call $clear_digit)"), "/balance: 1 -> (absent)"),
-        (build_module(STATE, "", loss), "rare: /balance: 7 -> 0"),
+        (build_module(STATE, "", loss), "rare: query:/balance: 7 -> 0"),
         (build_module(STATE, "", loss).replace(r#"(export "query")"#, ""), "rare: : 7 -> 0"),
         (build_module(STATE, "", trap), "rare: the migration would fail"),
         (build_module(STATE, trap, ""), "rare: input 0 would fail: trap"),
@@ -59,7 +59,7 @@ async fn refuses_an_upgrade_that_harms_one_workload_of_many() {
     fixture.write_file("first.wat", build_module(STATE, "", ""));
     let reply = fixture.run_command("deploy bank first.wat", "").await;
     reply.assert_command_failure(": 1 states would lose");
-    reply.assert_command_failure("m5: /fees: 3 -> (absent)");
+    reply.assert_command_failure("m5: query:/fees: 3 -> (absent)");
     let reply = fixture
         .send("PUT /v1/apps/bank?allow_state_change=true", build_module(STATE, "", ""))
         .await;

@@ -128,7 +128,11 @@ async fn a_release_reuses_no_lost_id_before_version_4() {
     deploy_echo_module(&client, 3, Default::default()).await.unwrap();
 
     let (client, current) = rewind_groups(&mut cluster, &[]).await;
-    let change = Change::Rollback { app: "echo".into(), allows_state_change: false };
+    let change = Change::Rollback {
+        app: "echo".into(),
+        allows_state_change: false,
+        allowed_changes: Default::default(),
+    };
     let result =
         client.with_timeout(Duration::from_secs(2)).apply_change(change.clone(), None).await;
     let id = result.map(|map| map.applications[0].latest_deployment.0);
@@ -161,7 +165,11 @@ async fn only_the_first_release_after_a_recovery_needs_every_shard_before_versio
     let (client, _) = rewind_groups(&mut cluster, &[]).await;
 
     // No shard has a leader. This request stands for a release that has passed the client's check.
-    let change = Change::Rollback { app: "echo".into(), allows_state_change: false };
+    let change = Change::Rollback {
+        app: "echo".into(),
+        allows_state_change: false,
+        allowed_changes: Default::default(),
+    };
     let expected = ExpectedState::from_map(&client.get_cluster_map(), &change);
     let request = MetadataRequest::Change {
         change_id: 1,

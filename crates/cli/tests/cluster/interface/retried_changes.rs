@@ -108,7 +108,15 @@ async fn a_late_transmission_does_not_undo_a_later_change() {
 
     fixture.run_checked("deploy bank doubling.wat").await;
     assert!(
-        !is_applied(4, Change::Rollback { app: "bank".into(), allows_state_change: false }).await
+        !is_applied(
+            4,
+            Change::Rollback {
+                app: "bank".into(),
+                allows_state_change: false,
+                allowed_changes: Default::default()
+            }
+        )
+        .await
     );
     assert_eq!(fixture.get("/v1/apps/bank/deployments").await.parse_json()[2], json!(null));
 

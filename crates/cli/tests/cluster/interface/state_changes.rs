@@ -147,7 +147,7 @@ async fn a_loss_that_the_dry_run_could_not_see_pauses_until_a_module_keeps_the_v
     fixture.append_and_wait("a", "1").await;
     fixture.run_checked("pause bank").await;
     fixture.append_amounts("a", "1k").await;
-    let reply = fixture.run_command("deploy bank trapping.wat", "").await;
+    let reply = fixture.run_command("deploy bank narrow.wat", "").await;
     assert!(reply.status == 0 && reply.stderr.contains("1 not processed yet"), "{reply:?}");
     fixture.run_checked("deploy bank wide.wat --canary-key a").await;
     fixture.run_checked("resume bank").await;
@@ -231,4 +231,69 @@ async fn the_dry_run_reports_a_memory_limit_that_only_the_new_module_exceeds() {
     fixture.append_and_wait("a", "1").await;
     let reply = fixture.run_command("deploy bank new.wat", "").await;
     reply.assert_command_failure("memory limit exceeded");
+}
+
+/// The state is `{"it's":{"k":{"a":A,"b":B}}}`, which each input replaces. An import sets the digits at `offsets` to 0.
+fn build_json_module(offsets: &[u32]) -> String {
+    let resets =
+        offsets.iter().map(|offset| format!("(i32.store8 (i32.const {offset}) (i32.const 48))"));
+    let module = build_module(&format!("{:28}", r#"{"it's":{}}"#), 99);
+    // `query` shows the whole state.
+    let module = module.replace("(i32.const 0) (i32.const 1))", "(i32.const 0) (i32.const 28))");
+    module.replace(
+        "(param i32) (call $read (i32.const 0))",
+        &format!("(param i32) (call $read (i32.const 0)) {}", String::from_iter(resets)),
+    )
+}
+
+#[tokio::test]
+async fn a_declared_path_passes_from_a_canary_to_its_promotion_and_not_to_a_rollback() {
+    let build_state = |a, b| format!(r#"{{"it's":{{"k":{{"a":{a},"b":{b}}}}}}}"#);
+    let (path_a, path_b) = ("/it's/*/a", "/it's/*/b");
+    let fixture = Fixture::start().await;
+    fixture.write_file("old.wat", build_json_module(&[24]));
+    fixture.write_file("new.wat", build_json_module(&[18]));
+    fixture.run_checked("deploy bank old.wat").await;
+    for key in ["first", "dormant"] {
+        fixture.append_and_wait(key, &build_state(1, 2)).await;
+    }
+    for options in ["", "--dry-run", "--allow-change /it's/*/b --allow-change query:/it's"] {
+        let reply = fixture.run_command(format!("deploy bank new.wat {options}").trim(), "").await;
+        reply.assert_command_failure(r#"--allow-change "/it's/*/a" (in an API: allow_change)"#);
+    }
+    let reply = fixture.run_command("deploy bank new.wat --allow-change a", "").await;
+    reply.assert_command_failure("expected a JSON Pointer");
+    let target = "POST /v1/apps/bank/dry-run?allow_change=/other";
+    let report = fixture.send(target, build_json_module(&[18])).await.parse_json();
+    assert_eq!(report["required_paths"], json!([path_a]));
+
+    fixture
+        .run_checked(&format!("deploy bank new.wat --canary-key first --allow-change {path_a}"))
+        .await;
+    fixture.run_command("promote bank", "").await.assert_command_failure("--allow-change");
+    let target = format!("PUT /v1/apps/bank?canary=1&allow_change={path_a}&allow_change=/other");
+    fixture.send(&target, build_json_module(&[18])).await.parse_json();
+    let report =
+        fixture.send("POST /v1/apps/bank/promote?allow_change=/third", "").await.parse_json();
+    assert_eq!(report["allowed_changes"], json!([path_a, "/third"]));
+    // The input overwrites the first byte with itself.
+    assert_eq!(fixture.append_and_wait("first", "{").await, build_state(0, 2));
+
+    let text = fixture.run_checked("rollback bank").await;
+    assert!(text.contains("\n1 workloads will pause"), "{text}");
+    assert!(text.contains(r#"`tailfold rollback bank --allow-change "/it's/*/b"`"#), "{text}");
+    fixture.append_amounts("first", "{").await;
+    assert_eq!(fixture.wait_for_pause("first").await, json!([2, "state_change"]));
+    let text = fixture.run_checked("rollback bank --allow-change /other").await;
+    assert!(
+        text.contains("repeats the previous rollback") && text.contains("\n1 workloads will"),
+        "{text}"
+    );
+    let report =
+        fixture.send(&format!("POST /v1/apps/bank/rollback?allow_change={path_b}"), "").await;
+    assert_eq!(report.parse_json()["allowed_changes"], json!([path_b, "/other"]));
+    assert_eq!(fixture.fetch_last_output("first").await, build_state(0, 0));
+    assert_eq!(fixture.append_and_wait("dormant", "{").await, build_state(1, 2));
+    assert!(fixture.run_checked("deployments bank").await.contains("allow-change /it's/*/b"));
+    fixture.run_checked("verify bank").await;
 }

@@ -1,0 +1,233 @@
+//! Decides whether a migration keeps the state. The check fails closed.
+//!
+//! The target exports what it has imported. Each value of the source's export must be at its path in
+//! that export, or the target's deployment must declare the path. There are two exceptions, and each
+//! needs evidence from the source:
+//!
+//! - A set may have another order: see [`super::sets`].
+//! - A return to an earlier module may remove a field that has its default.
+//!
+//! [`super::answers`] then looks for values that the export omits. See journal/migration-check.md.
+
+use std::collections::HashSet;
+
+use serde_json::value::RawValue;
+use tailfold_protocol::deployment::Deployment;
+
+use super::{
+    LossCheck, StateLoss, View,
+    comparison::{Change, Comparison, Declarations},
+    initial_state::InitialValue,
+    json::{Node, PathHash, hash_value, parse_document, parse_node, sum_by_path},
+    sets::{build_probe, identify_sets},
+};
+use crate::RuntimeError;
+
+/// One of a migration's two modules.
+#[derive(Clone, Copy)]
+pub enum Side {
+    Source,
+    Target,
+}
+
+/// The calls that the check makes to the modules.
+pub trait Modules {
+    type Instance;
+
+    fn create_instance(&mut self, side: Side) -> Result<Self::Instance, RuntimeError>;
+
+    /// Imports `state` into a new instance of the source. Returns `None` if that fails.
+    fn import_into_source(&mut self, state: &[u8]) -> Result<Option<Self::Instance>, RuntimeError>;
+
+    /// Leaves `instance` unchanged. Returns `None` if its module lacks the function, or if the call fails.
+    fn read_view(
+        &mut self,
+        instance: &mut Self::Instance,
+        view: View,
+    ) -> Result<Option<Vec<u8>>, RuntimeError>;
+}
+
+/// The exports on both sides of a migration.
+#[derive(Clone, Copy)]
+pub struct Exports<'a> {
+    pub before: &'a [u8],
+    pub after: &'a [u8],
+}
+
+/// Returns whether `value` has only zeros, `false`, `null`, and empty strings and collections.
+fn is_zero_value(value: &RawValue, depth: usize) -> bool {
+    match parse_node(value, depth) {
+        Node::Scalar(text) => matches!(&*text, "0" | "false" | "null" | "\"\""),
+        Node::Array(elements) => elements.iter().all(|element| is_zero_value(element, depth + 1)),
+        Node::Object(members) => members.values().all(|member| is_zero_value(member, depth + 1)),
+    }
+}
+
+/// Returns whether `change` removes a name, and is neither another variant of an enum nor the renaming of
+/// a value other than zero.
+fn is_plain_removal(change: &Change<'_>) -> bool {
+    let Change { path, before, after, siblings } = change;
+    after.is_none()
+        && (!siblings.has_added_name
+            || (siblings.has_kept_name && is_zero_value(before, path.depth)))
+}
+
+/// The check of one migration.
+pub struct Check<'a, M> {
+    pub modules: &'a mut M,
+    /// The target's.
+    pub deployment: &'a Deployment,
+}
+
+impl<M: Modules> Check<'_, M> {
+    /// Compares the source's `instance` with the target's `imported`. Leaves both unchanged.
+    pub fn find_loss(
+        &mut self,
+        [instance, imported]: [&mut M::Instance; 2],
+        exports: Exports<'_>,
+        check: LossCheck,
+    ) -> Result<StateLoss, RuntimeError> {
+        let mut loss = StateLoss::default();
+        self.compare_exports(exports, &mut loss)?;
+        self.compare_answers([instance, imported], exports, check, &mut loss)?;
+        Ok(loss)
+    }
+
+    fn compare_exports(
+        &mut self,
+        exports: Exports<'_>,
+        loss: &mut StateLoss,
+    ) -> Result<(), RuntimeError> {
+        let Exports { before, after } = exports;
+        if before == after {
+            return Ok(());
+        }
+        let Some((old, new)) = parse_document(before).zip(parse_document(after)) else {
+            // A binary state can gain fields at its end.
+            if !after.starts_with(before) && !self.is_initial_suffix_removed(exports)? {
+                loss.add_changed_bytes(View::Export, before, after);
+            }
+            return Ok(());
+        };
+        let declared = self.deployment.allowed_changes.list_export_paths();
+        let mut comparison = Comparison::new(old, new, Declarations::new(&declared));
+        self.resolve_reorderings(before, &mut comparison)?;
+        let mut changes = comparison.changes;
+        if changes.is_empty() {
+            return Ok(());
+        }
+        let initial = self.read_initial_view(Side::Source, View::Export)?;
+        let initial = InitialValue::parse(&initial);
+        if self.deployment.returns_to_earlier_module() {
+            self.remove_initial_fields(View::Export, initial.as_ref(), &mut changes)?;
+            self.remove_restored_zeros(exports, &mut changes)?;
+        }
+        changes.iter().for_each(|change| loss.add_change(View::Export, change, initial.as_ref()));
+        Ok(())
+    }
+
+    /// Returns whether a return to an earlier module removes only the bytes that the source's initial state
+    /// has beyond the length of the target's.
+    fn is_initial_suffix_removed(&mut self, exports: Exports<'_>) -> Result<bool, RuntimeError> {
+        let suffix = exports.before.strip_prefix(exports.after);
+        if suffix.is_none() || !self.deployment.returns_to_earlier_module() {
+            return Ok(false);
+        }
+        let target_bytes = self.read_initial_view(Side::Target, View::Export)?.len();
+        Ok(self.read_initial_view(Side::Source, View::Export)?.get(target_bytes..) == suffix)
+    }
+
+    /// Completes `comparison` with one import of `state`, and one more for each level of reordered arrays.
+    fn resolve_reorderings(
+        &mut self,
+        state: &[u8],
+        comparison: &mut Comparison<'_>,
+    ) -> Result<(), RuntimeError> {
+        let mut copy = None;
+        while let Some(arrays) = comparison.take_reorderings() {
+            let copy = match &copy {
+                Some(copy) => copy,
+                None => copy.insert(self.read_imported_view(state, View::Export)?),
+            };
+            let probe = self.read_imported_view(&build_probe(state, &arrays), View::Export)?;
+            let verdicts = identify_sets(&arrays, [state, copy, &probe]);
+            for (array, is_set) in arrays.into_iter().zip(verdicts) {
+                comparison.compare_elements(array, is_set);
+            }
+        }
+        Ok(())
+    }
+
+    /// Removes the absent fields that the target's initial state lacks, and that no input has changed: they
+    /// have their value in the source's `initial` state, or after its import of the target's.
+    pub(super) fn remove_initial_fields(
+        &mut self,
+        view: View,
+        initial: Option<&InitialValue>,
+        changes: &mut Vec<Change<'_>>,
+    ) -> Result<(), RuntimeError> {
+        let target_state = self.read_initial_view(Side::Target, View::Export)?;
+        let imported = InitialValue::parse(&self.read_imported_view(&target_state, view)?);
+        let target_initial = InitialValue::parse(&self.read_initial_view(Side::Target, view)?);
+        let Some(target_initial) = target_initial else { return Ok(()) };
+        changes.retain(|change| {
+            let segments = change.path.list_segments();
+            let is_removed_field = is_plain_removal(change)
+                && segments.split_last().is_some_and(|(name, parent)| {
+                    let object = target_initial.find_value(parent);
+                    object
+                        .is_some_and(|object| object.is_object && object.get_child(name).is_none())
+                });
+            let mut defaults = initial
+                .into_iter()
+                .chain(&imported)
+                .filter_map(|state| state.find_value(&segments));
+            !(is_removed_field
+                && defaults.any(|value| value.hash == hash_value(change.before, change.path.depth)))
+        });
+        Ok(())
+    }
+
+    /// Removes the absent zeros that the source has again after it imports the target's export. No initial
+    /// state shows the fields of a collection's entries, and no import restores an entry of a map.
+    fn remove_restored_zeros(
+        &mut self,
+        Exports { before, after }: Exports<'_>,
+        changes: &mut Vec<Change<'_>>,
+    ) -> Result<(), RuntimeError> {
+        let is_candidate = |change: &Change<'_>| {
+            is_plain_removal(change) && is_zero_value(change.before, change.path.depth)
+        };
+        let candidates = changes.iter().filter(|change| is_candidate(change));
+        let paths: HashSet<PathHash> = candidates.map(|change| change.path.hash).collect();
+        if paths.is_empty() {
+            return Ok(());
+        }
+        let restored = self.read_imported_view(after, View::Export)?;
+        let [old_sums, restored_sums] =
+            [before, &restored].map(|state| sum_by_path(state, paths.iter().copied(), hash_value));
+        changes.retain(|change| {
+            !(is_candidate(change)
+                && old_sums[&change.path.hash] == restored_sums[&change.path.hash])
+        });
+        Ok(())
+    }
+
+    /// Returns the source's `view` after it has imported `state`, which is empty if either call fails.
+    fn read_imported_view(&mut self, state: &[u8], view: View) -> Result<Vec<u8>, RuntimeError> {
+        let Some(mut instance) = self.modules.import_into_source(state)? else {
+            return Ok(Vec::new());
+        };
+        Ok(self.modules.read_view(&mut instance, view)?.unwrap_or_default())
+    }
+
+    /// Returns the `view` of a module without any input, which is empty if the call fails.
+    pub(super) fn read_initial_view(
+        &mut self,
+        side: Side,
+        view: View,
+    ) -> Result<Vec<u8>, RuntimeError> {
+        let mut instance = self.modules.create_instance(side)?;
+        Ok(self.modules.read_view(&mut instance, view)?.unwrap_or_default())
+    }
+}
