@@ -2,6 +2,7 @@
 
 use std::{
     future::ready,
+    os::fd::RawFd,
     sync::{Arc, Weak},
 };
 
@@ -42,6 +43,7 @@ impl KafkaService {
     pub(crate) async fn serve_connection(
         &self,
         stream: impl AsyncRead + AsyncWrite + Unpin,
+        descriptor: RawFd,
         activity: Weak<ConnectionActivity>,
         shutdown: impl Future<Output = ()>,
     ) {
@@ -49,7 +51,7 @@ impl KafkaService {
             let permit = self.requests.create_permit(requester).try_acquire(1);
             ready(permit.map(|permit| (permit, ConnectionActivity::begin_request(&activity))))
         };
-        self.server.serve_connection(stream, admit_token, shutdown).await;
+        self.server.serve_connection(stream, Some(descriptor), admit_token, shutdown).await;
     }
 }
 

@@ -211,7 +211,14 @@ async fn serve_stream<S: AsyncRead + AsyncWrite + Unpin>(
     let Ok(Ok(first_bytes)) = first_bytes else { return };
     match handler.0.kafka.as_ref().filter(|_| is_kafka_connection(first_bytes)) {
         Some(kafka) => {
-            Box::pin(kafka.serve_connection(stream, handler.1, shutdown.wait_until_set())).await
+            let descriptor = get_socket(stream.get_ref()).as_raw_fd();
+            Box::pin(kafka.serve_connection(
+                stream,
+                descriptor,
+                handler.1,
+                shutdown.wait_until_set(),
+            ))
+            .await
         }
         None => serve_connection(stream, get_socket, handler, shutdown).await,
     }

@@ -4,7 +4,7 @@
 //! Any other request of up to [`UNCHARGED_BYTES`] waits for no share, so a `Fetch`, a commit or a
 //! heartbeat is served however much memory its token holds.
 
-use std::{convert::Infallible, future::ready, sync::Arc, time::Duration};
+use std::{convert::Infallible, future::ready, os::fd::RawFd, sync::Arc, time::Duration};
 
 use bytes::Bytes;
 use futures_util::{FutureExt, future::BoxFuture};
@@ -26,6 +26,7 @@ use crate::{
     frames::{MAX_FRAME_BYTES, MEMORY_TIMEOUT, Request, read_frame, write_frame},
     groups::{ConnectionStamp, Coordinators, GroupApi, decode_commit},
     metadata::describe_cluster,
+    peer_probe::PeerProbe,
     produce::{Appender, IdempotentProducers},
     sasl::{authenticate_connection, has_stable_sequences},
 };
@@ -63,7 +64,7 @@ impl KafkaServer {
     }
 
     /// Serves `stream` until it closes, `shutdown` resolves or an absent gateway returns, then
-    /// answers the started appends.
+    /// answers the started appends. `descriptor` is the TCP socket of `stream`, if it has one.
     /// `admit_token` receives the token's requester, and its result is kept until the connection closes.
     pub async fn serve_connection<
         Permit,
@@ -71,6 +72,7 @@ impl KafkaServer {
     >(
         &self,
         mut stream: impl AsyncRead + AsyncWrite + Unpin,
+        descriptor: Option<RawFd>,
         admit_token: impl FnOnce(Requester) -> Admission,
         shutdown: impl Future<Output = ()>,
     ) {
@@ -80,7 +82,8 @@ impl KafkaServer {
             let caller = timeout(AUTHENTICATION_TIMEOUT, authentication).await??;
             let _permit = admit_token(caller.create_requester()).await?;
             let (appender, fetcher) = Default::default();
-            let session = Session { caller, coordinators, stamp, appender, fetcher };
+            let probe = &PeerProbe::new(descriptor);
+            let session = Session { caller, coordinators, stamp, probe, appender, fetcher };
             session.serve_requests(stream, shutdown).await
         };
         match serve.await {
@@ -98,6 +101,7 @@ struct Session<'a> {
     caller: Caller,
     coordinators: &'a Coordinators,
     stamp: ConnectionStamp,
+    probe: &'a PeerProbe,
     appender: Appender,
     fetcher: Fetcher,
 }
@@ -111,7 +115,7 @@ impl Session<'_> {
         let (mut reader, mut writer) = tokio::io::split(stream);
         let pending_bytes = &Semaphore::new(MAX_PENDING_BYTES);
         let (sender, mut responses) = mpsc::channel(MAX_PENDING_COUNT);
-        let broker = self.caller.broker.clone();
+        let (broker, probe) = (self.caller.broker.clone(), self.probe);
         let (presence, peer_return) = (&broker.presence, broker.presence.wait_for_return());
         let read_requests = async move {
             loop {
@@ -157,9 +161,11 @@ impl Session<'_> {
             })
         };
         let write_responses = async {
-            while let Some((response, _charge, _permit)) = responses.recv().await {
+            while let Some((response, _charge, _permit)) =
+                probe.serve_until(&mut writer, responses.recv()).await?
+            {
                 let frame = presence.complete_unless_isolated(response).await?;
-                write_frame(&mut writer, &frame).await?;
+                write_frame(&mut writer, probe.strip_probe(&frame)).await?;
             }
             Ok::<_, ConnectionError>(())
         };
@@ -204,7 +210,12 @@ impl Session<'_> {
 
     async fn answer_request(&mut self, request: &Request) -> Result<Bytes, ConnectionError> {
         let (caller, envelope) = (&self.caller, request.envelope);
-        let groups = GroupApi { caller, coordinators: self.coordinators, stamp: &self.stamp };
+        let groups = GroupApi {
+            caller,
+            coordinators: self.coordinators,
+            stamp: &self.stamp,
+            probe: self.probe,
+        };
         if let ApiKey::OffsetCommit | ApiKey::OffsetDelete | ApiKey::DeleteGroups = envelope.api_key
         {
             caller.confirm_token().await?;

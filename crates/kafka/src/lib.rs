@@ -17,6 +17,7 @@ mod frames;
 mod groups;
 mod limits;
 mod metadata;
+mod peer_probe;
 mod presence;
 mod produce;
 pub mod records;

@@ -15,12 +15,6 @@ use tailfold_protocol::{NodeId, Role};
 
 use crate::{OUTPUT_TOPIC_SUFFIX, access::Caller, error::Refusal};
 
-/// The version of `Metadata` that kafkajs uses.
-const KAFKAJS_VERSION: i16 = 6;
-/// The one broker id that a kafkajs producer sees, whichever gateway has it. That client serializes
-/// its sends for each id, and those that overlap at two ids can retry a saved batch as a new one.
-const SOLE_BROKER_ID: BrokerId = BrokerId(i32::MAX);
-
 /// Returns `None` if the gateway is not in the cluster map.
 pub(crate) fn describe_gateway(caller: &Caller, node: NodeId) -> Option<MetadataResponseBroker> {
     let map = caller.get_map();
@@ -40,9 +34,8 @@ pub(crate) async fn describe_cluster(
     version: i16,
     request: MetadataRequest,
 ) -> MetadataResponse {
-    let requested_topics = request.topics.filter(|topics| version > 0 || !topics.is_empty());
-    let lists_all_topics = requested_topics.is_none();
-    let names: BTreeSet<_> = match requested_topics {
+    let names: BTreeSet<_> = match request.topics.filter(|topics| version > 0 || !topics.is_empty())
+    {
         Some(topics) => topics.into_iter().filter_map(|topic| topic.name).collect(),
         None => list_topics(caller),
     };
@@ -53,23 +46,16 @@ pub(crate) async fn describe_cluster(
     let is_map_stale = has_unknown_topic() && (caller.broker.refresh_map)().await.is_err();
     let (broker, map) = (&caller.broker, caller.get_map());
     let substitute = broker.select_substitute();
-    let leader_node = substitute.unwrap_or(broker.node);
-    let has_sole_broker = version == KAFKAJS_VERSION
-        && !lists_all_topics
-        && !names.is_empty()
-        && !names.iter().any(|name| name.ends_with(OUTPUT_TOPIC_SUFFIX));
-    let leader = if has_sole_broker { SOLE_BROKER_ID } else { BrokerId(leader_node.index as i32) };
+    let leader = BrokerId(substitute.unwrap_or(broker.node).index as i32);
     // An isolated gateway cannot know which gateways will serve, so it lists all of them. It omits
     // itself if the client must ask another one whether a topic exists.
     let is_listed = |node| match substitute {
-        _ if has_sole_broker => node == leader_node,
         Some(_) => node != broker.node || !has_unknown_topic(),
         None => !broker.presence.get_view().is_absent(node),
     };
     let brokers = (map.list_nodes(Role::Gateway))
         .filter(|(node, _)| is_listed(*node))
-        .filter_map(|(node, _)| describe_gateway(caller, node))
-        .map(|gateway| if has_sole_broker { gateway.with_node_id(leader) } else { gateway });
+        .filter_map(|(node, _)| describe_gateway(caller, node));
     let topics =
         names.iter().map(|name| describe_topic(caller, name.clone(), leader, is_map_stale));
     MetadataResponse::default()

@@ -40,6 +40,26 @@ pub fn count_acknowledged_bytes(descriptor: RawFd) -> Option<u64> {
     read_tcp_info(descriptor).map(|info| info.tcpi_bytes_acked)
 }
 
+/// What became of the bytes that were written to a socket.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum DeliveryState {
+    Pending,
+    Acknowledged,
+    /// The peer has closed or reset the connection, or it has timed out.
+    Closed,
+}
+
+pub fn read_delivery_state(descriptor: RawFd) -> DeliveryState {
+    const TCP_ESTABLISHED: u8 = 1;
+    match read_tcp_info(descriptor).filter(|info| info.tcpi_state == TCP_ESTABLISHED) {
+        None => DeliveryState::Closed,
+        Some(info) if info.tcpi_unacked > 0 || info.tcpi_notsent_bytes > 0 => {
+            DeliveryState::Pending
+        }
+        Some(_) => DeliveryState::Acknowledged,
+    }
+}
+
 #[cfg(test)]
 mod tests {
     use std::{

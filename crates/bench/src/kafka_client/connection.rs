@@ -77,6 +77,13 @@ impl KafkaConnection {
         self.send_bytes(&Self::encode_request(request)?).await
     }
 
+    /// Sends `request` in one segment with the close of the sending direction.
+    pub async fn send_last_request<R: Request>(&mut self, request: &R) -> anyhow::Result<()> {
+        rustix::net::sockopt::set_tcp_cork(self.0.get_ref(), true)?;
+        self.send_request(request).await?;
+        Ok(self.0.shutdown().await?)
+    }
+
     pub async fn receive_response<R: Request>(&mut self) -> anyhow::Result<R::Response> {
         self.receive_response_in::<R>(select_version::<R>()).await
     }

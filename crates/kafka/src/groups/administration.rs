@@ -82,8 +82,9 @@ impl GroupApi<'_> {
 
     pub async fn delete_groups(self, request: DeleteGroupsRequest) -> DeleteGroupsResponse {
         let mut response = DeleteGroupsResponse::default();
+        let confirmed_at = Some(self.confirm_client().await);
         for name in request.groups_names {
-            let deletion = self.run_change(&name, |group, _, stamps| {
+            let deletion = self.run_change(&name, confirmed_at, |group, _, stamps| {
                 group.fence.lock().admit_deletion(stamps)?;
                 if !group.membership.is_empty() {
                     return Err(ResponseError::NonEmptyGroup);
@@ -109,7 +110,8 @@ impl GroupApi<'_> {
             });
             (Vec::from_iter(partitions), topic.name)
         }));
-        let deletion = self.run_change(&request.group_id, move |group, _, stamps| {
+        let confirmed_at = Some(self.confirm_client().await);
+        let deletion = self.run_change(&request.group_id, confirmed_at, move |group, _, stamps| {
             group.fence.lock().admit_deletion(stamps)?;
             if group.membership.is_empty() && group.list_applications().next().is_none() {
                 return Err(ResponseError::GroupIdNotFound);

@@ -13,7 +13,7 @@ use tokio::{sync::oneshot, time::Instant};
 
 use super::{
     coordinator::{Coordinators, Group, locate_group},
-    fence::{ConnectionStamp, FENCED_CODE, RequestStamps},
+    fence::{ConnectionStamp, FENCED_CODE, RequestStamps, Stamp},
     membership::Waiter,
 };
 use crate::{
@@ -21,6 +21,7 @@ use crate::{
     broker::describe_wrong_response,
     error::Refusal,
     metadata::describe_gateway,
+    peer_probe::PeerProbe,
 };
 
 const MAX_GROUP_NAME_BYTES: usize = 255;
@@ -32,6 +33,7 @@ pub(crate) struct GroupApi<'a> {
     pub caller: &'a Caller,
     pub coordinators: &'a Coordinators,
     pub stamp: &'a ConnectionStamp,
+    pub probe: &'a PeerProbe,
 }
 
 impl GroupApi<'_> {
@@ -107,10 +109,21 @@ impl GroupApi<'_> {
         self.wait_for_operation(name, run_and_reply).await
     }
 
+    /// Returns a stamp after which the client still awaited the current request's response, or fences
+    /// the connection. A request can call it once.
+    pub(super) async fn confirm_client(self) -> Stamp {
+        let stamp = self.coordinators.stamps.take_stamp();
+        if !self.probe.is_peer_connected().await {
+            *self.stamp.0.lock() = None;
+        }
+        stamp
+    }
+
     /// Like [`Self::run_operation`], for one that passes the request's stamps to the group's fence.
     pub(super) async fn run_change<T: Send + 'static>(
         self,
         name: &str,
+        confirmed_at: Option<Stamp>,
         change: impl FnOnce(&mut Group, Instant, RequestStamps) -> Result<T, ResponseError>
         + Send
         + 'static,
@@ -118,7 +131,8 @@ impl GroupApi<'_> {
         let connection = self.stamp.0.lock().ok_or(FENCED_CODE);
         let counter = self.coordinators.stamps.clone();
         let operation = self.run_operation(name, move |group, now| {
-            let stamps = RequestStamps { connection: connection?, now: counter.take_stamp() };
+            let stamps =
+                RequestStamps { connection: connection?, confirmed_at, now: counter.take_stamp() };
             change(group, now, stamps)
         });
         let result = operation.await;

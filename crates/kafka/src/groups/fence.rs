@@ -5,8 +5,8 @@
 //! abandons a request only by closing the connection, and retries on another gateway or on a later
 //! connection.
 //!
-//! Clients without a member id cannot be told apart. So their change is refused if another connection
-//! has made such a change since that stamp, even if its client still waits. That one retries.
+//! Clients without a member id cannot be told apart, and admin clients do not retry a refusal. So if
+//! another connection's change has overtaken theirs, a [`crate::peer_probe`] decides.
 
 use std::{
     collections::BTreeMap,
@@ -49,17 +49,21 @@ impl ConnectionStamp {
     }
 }
 
-/// A change without a member id.
-#[derive(Clone, Copy, Default)]
-struct AnonymousChange {
+/// The last commit of one partition, or the last deletion.
+#[derive(Default)]
+struct Change {
     connection: Stamp,
+    member_id: String,
     admitted_at: Stamp,
+    /// The latest connection that has made this or an earlier such change.
+    latest_connection: Stamp,
 }
 
-impl AnonymousChange {
-    /// Returns whether a request on `connection` can have been sent before this change of another one.
-    fn overtakes_connection(self, connection: Stamp) -> bool {
-        self.connection != connection && connection < self.admitted_at
+impl Change {
+    fn record(&mut self, stamps: RequestStamps, member_id: &str) {
+        let RequestStamps { connection, now: admitted_at, .. } = stamps;
+        let latest_connection = self.latest_connection.max(connection);
+        *self = Self { connection, member_id: member_id.into(), admitted_at, latest_connection };
     }
 }
 
@@ -67,6 +71,8 @@ impl AnonymousChange {
 #[derive(Clone, Copy)]
 pub(super) struct RequestStamps {
     pub connection: Stamp,
+    /// The client still had the connection open after this.
+    pub confirmed_at: Option<Stamp>,
     pub now: Stamp,
 }
 
@@ -78,10 +84,8 @@ pub(super) struct ChangeFence {
     /// No other gateway has coordinated the group since then.
     takeover: Stamp,
     takeover_generation_id: i32,
-    /// The member id and the connection of each partition's last commit by a member.
-    member_commits: BTreeMap<(AppId, GroupId), (String, Stamp)>,
-    anonymous_commits: BTreeMap<(AppId, GroupId), AnonymousChange>,
-    deletion: AnonymousChange,
+    commits: BTreeMap<(AppId, GroupId), Change>,
+    deletion: Change,
 }
 
 impl ChangeFence {
@@ -94,48 +98,62 @@ impl ChangeFence {
         self.revision = stored.revision;
     }
 
-    /// An admin client, or a consumer that assigns its own partitions, has an empty `member_id` and no
-    /// generation.
+    /// Returns false if the decision needs `stamps.confirmed_at`. A consumer that assigns its own
+    /// partitions has an empty `member_id` and no generation.
     pub fn admit_commit(
         &mut self,
-        RequestStamps { connection, now }: RequestStamps,
+        stamps: RequestStamps,
         (member_id, generation_id): (&str, i32),
         offsets: &GroupOffsets,
-    ) -> Result<(), ResponseError> {
-        let is_overtaken = |partition| match member_id {
-            "" => (self.anonymous_commits.get(partition).into_iter().chain([&self.deletion]))
-                .any(|change| change.overtakes_connection(connection)),
-            _ => (self.member_commits.get(partition))
-                .is_some_and(|(last_id, last)| last_id == member_id && connection < *last),
-        };
-        if (connection < self.takeover && generation_id <= self.takeover_generation_id)
-            || offsets.keys().any(is_overtaken)
-        {
+    ) -> Result<bool, ResponseError> {
+        let connection = stamps.connection;
+        let mut commits = offsets.keys().filter_map(|partition| self.commits.get(partition));
+        if connection < self.takeover && generation_id <= self.takeover_generation_id {
+            return Err(FENCED_CODE);
+        } else if !member_id.is_empty() {
+            if commits.any(|last| last.member_id == member_id && connection < last.connection) {
+                return Err(FENCED_CODE);
+            }
+        } else if stamps.confirmed_at.is_none() {
+            // A commit of this connection has passed the deletions before it.
+            let is_overtaken = |partition| {
+                let changes = self.commits.get(partition).into_iter().chain([&self.deletion]);
+                (changes.max_by_key(|change| change.admitted_at)).is_some_and(|last| {
+                    last.connection != connection && connection < last.admitted_at
+                })
+            };
+            if offsets.keys().any(is_overtaken) {
+                return Ok(false);
+            }
+        }
+        self.check_confirmation(stamps, offsets.keys().filter_map(|key| self.commits.get(key)))?;
+        for partition in offsets.keys() {
+            self.commits.entry(*partition).or_default().record(stamps, member_id);
+        }
+        Ok(true)
+    }
+
+    /// Expects `stamps.confirmed_at`.
+    pub fn admit_deletion(&mut self, stamps: RequestStamps) -> Result<(), ResponseError> {
+        if stamps.connection < self.takeover {
             return Err(FENCED_CODE);
         }
-        let partitions = offsets.keys().copied();
-        if member_id.is_empty() {
-            let change = AnonymousChange { connection, admitted_at: now };
-            self.anonymous_commits.extend(partitions.map(|partition| (partition, change)));
-        } else {
-            let commit = (member_id.to_owned(), connection);
-            self.member_commits.extend(partitions.map(|partition| (partition, commit.clone())));
-        }
+        self.check_confirmation(stamps, self.commits.values())?;
+        self.deletion.record(stamps, "");
         Ok(())
     }
 
-    pub fn admit_deletion(
-        &mut self,
-        RequestStamps { connection, now }: RequestStamps,
+    /// The client can have abandoned the request since its confirmation, reconnected, and made a
+    /// deletion or one of `commits`, which the request would replace.
+    fn check_confirmation<'a>(
+        &'a self,
+        stamps: RequestStamps,
+        commits: impl Iterator<Item = &'a Change>,
     ) -> Result<(), ResponseError> {
-        let changes = || self.anonymous_commits.values().chain([&self.deletion]);
-        if connection < self.takeover
-            || changes().any(|change| change.overtakes_connection(connection))
-        {
-            return Err(FENCED_CODE);
-        }
-        self.deletion = AnonymousChange { connection, admitted_at: now };
-        Ok(())
+        let is_later = |change: &Change| {
+            stamps.confirmed_at.is_some_and(|stamp| stamp < change.latest_connection)
+        };
+        if commits.chain([&self.deletion]).any(is_later) { Err(FENCED_CODE) } else { Ok(()) }
     }
 }
 
@@ -146,21 +164,20 @@ mod tests {
     use super::*;
 
     #[test]
-    fn only_a_commit_without_a_member_id_fences_another_for_its_partition() {
-        for (later_member_id, later_partition, expected) in
-            [("", 0, Err(FENCED_CODE)), ("", 1, Ok(())), ("member", 0, Ok(()))]
-        {
+    fn a_commit_during_a_probe_fences_only_its_own_partition() {
+        for (later_partition, expected) in [(0, Err(FENCED_CODE)), (1, Ok(true))] {
             let mut fence = ChangeFence::default();
-            let mut commit_offset = |connection, now, member_id, partition| {
-                let stamps = RequestStamps { connection: Stamp(connection), now: Stamp(now) };
+            let mut commit_offset = |connection, confirmed_at: Option<u64>, now, partition| {
+                let (connection, confirmed_at) = (Stamp(connection), confirmed_at.map(Stamp));
+                let stamps = RequestStamps { connection, confirmed_at, now: Stamp(now) };
                 let offset = CommittedOffset { offset: 0, metadata: String::new() };
                 let offsets = [((AppId(0), GroupId(partition)), offset)].into();
-                fence.admit_commit(stamps, (member_id, -1), &offsets)
+                fence.admit_commit(stamps, ("", -1), &offsets)
             };
-            assert_eq!(commit_offset(1, 2, "", 0), Ok(()));
-            assert_eq!(commit_offset(3, 4, later_member_id, later_partition), Ok(()));
-            assert_eq!(commit_offset(1, 5, "", 0), expected);
-            assert_eq!(commit_offset(6, 7, "", 0), Ok(()));
+            assert_eq!(commit_offset(2, None, 3, 0), Ok(true));
+            assert_eq!(commit_offset(1, None, 4, 0), Ok(false));
+            assert_eq!(commit_offset(6, None, 7, later_partition), Ok(true));
+            assert_eq!(commit_offset(1, Some(5), 8, 0), expected);
         }
     }
 }

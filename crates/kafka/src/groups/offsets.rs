@@ -94,13 +94,23 @@ impl GroupApi<'_> {
                     .with_partitions(partitions),
             );
         }
-        let commit = self.run_change(&group_id, move |group, now, stamps| {
-            group.membership.authorize_commit(now, &member_id, generation_id)?;
-            group.fence.lock().admit_commit(stamps, (&member_id, generation_id), &offsets)?;
-            group.commit_offsets(offsets);
-            Ok(())
-        });
-        let error_code = report_result(&commit.await);
+        let try_commit = |confirmed_at| {
+            let (member_id, offsets) = (member_id.clone(), offsets.clone());
+            self.run_change(&group_id, confirmed_at, move |group, now, stamps| {
+                group.membership.authorize_commit(now, &member_id, generation_id)?;
+                let is_admitted = group.fence.lock().admit_commit(
+                    stamps,
+                    (&member_id, generation_id),
+                    &offsets,
+                )?;
+                Ok(is_admitted.then(|| group.commit_offsets(offsets)))
+            })
+        };
+        let mut result = try_commit(None).await;
+        if let Ok(None) = result {
+            result = try_commit(Some(self.confirm_client().await)).await;
+        }
+        let error_code = report_result(&result);
         let partitions = response.topics.iter_mut().flat_map(|topic| &mut topic.partitions);
         for partition in partitions.filter(|partition| partition.error_code == 0) {
             partition.error_code = error_code;

@@ -97,7 +97,7 @@ impl StateMachine for KafkaProcess {
             let Some((server, _)) = &self.server else { return };
             let (server, shutdown) = (server.clone(), self.shutdown.clone().map(drop));
             self.runtime.get_handle().spawn(async move {
-                server.serve_connection(stream, |_| ready(Ok(())), shutdown).await;
+                server.serve_connection(stream, None, |_| ready(Ok(())), shutdown).await;
             });
         } else if let Some(event) = self.sockets.handle_event(event) {
             self.core.handle_event(now, event, network);

@@ -3,7 +3,7 @@
 use kafka_protocol::{
     ResponseError::CoordinatorNotAvailable,
     messages::{DeleteGroupsRequest, FindCoordinatorRequest, OffsetFetchRequest},
-    protocol::StrBytes,
+    protocol::{Request, StrBytes},
 };
 use tailfold_bench::kafka_client::KafkaConnection;
 use tailfold_protocol::{NodeId, Role};
@@ -51,7 +51,13 @@ async fn a_delayed_change_does_not_overwrite_a_commit_at_another_gateway() {
     assert_eq!(peer.commit_offset(no_member, 30).await, Ok(()));
 }
 
-/// The delayed request's connection stays open, as behind a proxy that withholds the client's close.
+/// Sends `request` and closes the connection for writing, as a client that abandons the request
+/// does. Returns once the gateway has handled it.
+async fn abandon_request<R: Request>(mut peer: Peer, request: R) -> R::Response {
+    peer.0.send_last_request(&request).await.unwrap();
+    peer.0.receive_response::<R>().await.unwrap()
+}
+
 #[tokio::test(flavor = "multi_thread")]
 async fn a_delayed_commit_does_not_overwrite_one_of_a_later_connection() {
     let fixture = Fixture::start().await;
@@ -66,7 +72,7 @@ async fn a_delayed_commit_does_not_overwrite_one_of_a_later_connection() {
                 assert_eq!(later.commit_offset(no_member, *offset).await, Ok(()));
             }
         }
-        let response = earlier.send_request(build_commit_request(no_member, 100)).await;
+        let response = abandon_request(earlier, build_commit_request(no_member, 100)).await;
         let offset = Peer::connect(&fixture).await.fetch_committed_offset().await;
         assert_eq!(offset, Ok(Some(20)), "connections={connections:?}");
         let error_code = response.topics[0].partitions[0].error_code;
@@ -80,34 +86,46 @@ async fn a_delayed_change_does_not_undo_one_of_an_earlier_connection() {
     let no_member = (&StrBytes::default(), -1);
     let mut administrator = Peer::connect(&fixture).await;
     assert_eq!(administrator.commit_offset(no_member, 10).await, Ok(()));
-    let (mut consumer, mut tool) = (Peer::connect(&fixture).await, Peer::connect(&fixture).await);
+    let (consumer, tool) = (Peer::connect(&fixture).await, Peer::connect(&fixture).await);
     assert_eq!(administrator.commit_offset(no_member, 0).await, Ok(()));
-    consumer.send_request(build_commit_request(no_member, 100)).await;
-    tool.send_request(build_deletion()).await;
+    abandon_request(consumer, build_commit_request(no_member, 100)).await;
+    abandon_request(tool, build_deletion()).await;
     assert_eq!(administrator.fetch_committed_offset().await, Ok(Some(0)));
 }
 
-/// Its first attempt equals a consumer's delayed commit.
 #[tokio::test(flavor = "multi_thread")]
-async fn an_admin_client_repeats_the_reset_of_an_offset_that_a_later_connection_has_committed() {
+async fn an_admin_client_resets_the_offset_that_a_later_connection_has_committed() {
     let fixture = Fixture::start().await;
     let no_member = (&StrBytes::default(), -1);
     let mut administrator = Peer::connect(&fixture).await;
+    assert_eq!(administrator.commit_offset(no_member, 0).await, Ok(()));
     for reset_offset in [0, 5] {
         let mut consumer = Peer::connect(&fixture).await;
-        assert_eq!(consumer.commit_offset(no_member, 6).await, Ok(()));
-        let result = administrator.commit_offset(no_member, reset_offset).await;
-        assert_eq!(result, Err(CoordinatorNotAvailable));
-        assert_eq!(consumer.fetch_committed_offset().await, Ok(Some(6)));
-        administrator = Peer::connect(&fixture).await;
+        for offset in [5, 6] {
+            assert_eq!(consumer.commit_offset(no_member, offset).await, Ok(()));
+        }
         assert_eq!(administrator.commit_offset(no_member, reset_offset).await, Ok(()));
         assert_eq!(consumer.fetch_committed_offset().await, Ok(Some(reset_offset)));
     }
-    // The response to `FindCoordinator` shows that the connection's next request is recent.
-    assert_eq!(Peer::connect(&fixture).await.commit_offset(no_member, 7).await, Ok(()));
-    administrator.send_request(FindCoordinatorRequest::default().with_key(get_group_id().0)).await;
-    assert_eq!(administrator.send_request(build_deletion()).await.results[0].error_code, 0);
-    assert_eq!(administrator.fetch_committed_offset().await, Ok(None));
+    for peer in [&mut Peer::connect(&fixture).await, &mut administrator] {
+        assert_eq!(peer.commit_offset(no_member, 7).await, Ok(()));
+        assert_eq!(peer.send_request(build_deletion()).await.results[0].error_code, 0);
+        assert_eq!(peer.fetch_committed_offset().await, Ok(None));
+    }
+}
+
+/// A proxy keeps its connection open although the client has closed its own. The gateway then
+/// receives the same segments as for an admin client's reset, which must succeed.
+#[tokio::test(flavor = "multi_thread")]
+#[should_panic(expected = "the delayed commit took effect")]
+async fn a_delayed_commit_whose_close_is_withheld_does_not_overwrite_a_later_one() {
+    let fixture = Fixture::start().await;
+    let no_member = (&StrBytes::default(), -1);
+    let (mut earlier, mut later) = (Peer::connect(&fixture).await, Peer::connect(&fixture).await);
+    assert_eq!(later.commit_offset(no_member, 20).await, Ok(()));
+    let _ = earlier.commit_offset(no_member, 100).await;
+    let offset = later.fetch_committed_offset().await.unwrap();
+    assert_eq!(offset, Some(20), "the delayed commit took effect");
 }
 
 /// A gateway that was frozen receives the same request from a client that has moved on.
