@@ -13,7 +13,6 @@ use tailfold_protocol::{
     backup::{BackupRequest, BackupStatus, DamagedObject, Period, REPLACED_HISTORY_ERROR},
     history::HistoryOrigin,
     memory::MemoryCharge,
-    version::FormatVersion,
 };
 use tailfold_storage::{GroupStore, StorageError};
 use xxhash_rust::xxh3::xxh3_64;
@@ -60,7 +59,6 @@ pub struct BackupTick<'a> {
     pub history_origin: HistoryOrigin,
     /// The time of the group's first entry in this cluster, if it is known.
     pub first_entry_time: Option<Timestamp>,
-    pub active_version: FormatVersion,
     /// The longest one of any voter, so that one node's outdated setting deletes nothing early.
     pub restore_window: Duration,
     pub shard_count: u32,
@@ -399,9 +397,7 @@ impl Uploader {
                 }
                 self.last_batch = end.header;
                 // A cut-off majority writes too, until it reads a batch of this leader.
-                if tick.active_version >= FormatVersion::V4
-                    && end.header.is_some_and(|batch| batch.override_count < tick.override_count)
-                {
+                if end.header.is_some_and(|batch| batch.override_count < tick.override_count) {
                     self.due_at = self.due_at.min(self.started_at + MIN_BATCH_INTERVAL);
                 }
                 if store.get_group() == GroupId::METADATA {
@@ -452,15 +448,11 @@ impl Uploader {
         );
         let checkpoint = self.maintenance.get_uploaded_checkpoint();
         let mut header = BatchHeader::new(number, previous, continues_run, last, checkpoint);
-        if tick.active_version >= FormatVersion::V4 || tick.is_overridden_by(header) {
-            header.override_count = tick.override_count;
-        }
-        if tick.active_version >= FormatVersion::V4 {
-            let first_id = header.history_ids.map(|[first_id, _]| first_id);
-            header.history_ids = start.id.map(|id| [first_id.unwrap_or(id), id]);
-            header.common_end = node.lock_state().common_period.get_end();
-            header.record_cluster_time(tick.cluster_time, latest.time.max(tick.clock_time));
-        }
+        header.override_count = tick.override_count;
+        let first_id = header.history_ids.map(|[first_id, _]| first_id);
+        header.history_ids = start.id.map(|id| [first_id.unwrap_or(id), id]);
+        header.common_end = node.lock_state().common_period.get_end();
+        header.record_cluster_time(tick.cluster_time, latest.time.max(tick.clock_time));
         self.maintenance.record_entries(entries.iter().map(StampedEntry::get_size_bytes).sum());
         // Otherwise the node's probe suffices.
         let verifies_sharing = previous.is_none_or(|batch| batch.time < self.requested_time)

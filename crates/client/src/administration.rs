@@ -16,7 +16,6 @@ use tailfold_protocol::{
     metadata::{AdminLogRecord, Change, MetadataRequest, MetadataResponse},
     replication::{LaneStatus, ReplicaStatus},
     shard::{ShardRequest, ShardResponse, ShardStatus},
-    version::FormatVersion,
     wait::BatchWait,
 };
 
@@ -103,10 +102,7 @@ impl Client {
         let revoked_at = Instant::now();
         let mut unconfirmed = Vec::from_iter(map.list_nodes(Role::Gateway).map(|(node, _)| node));
         while !unconfirmed.is_empty() {
-            let mut versions = BTreeMap::new();
-            if map.active_version >= FormatVersion::V4 {
-                versions = self.fetch_gateway_map_versions().await.unwrap_or_default();
-            }
+            let versions = self.fetch_gateway_map_versions().await.unwrap_or_default();
             let elapsed = revoked_at.elapsed();
             unconfirmed.retain(|node| match versions.get(node) {
                 Some(version) => *version < map.version,

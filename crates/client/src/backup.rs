@@ -12,7 +12,6 @@ use tailfold_protocol::{
     archive::ArchiveConfig,
     backup::{BackupRequest, BackupStatus, MAX_AWAITED_TIME_LEAD, Period, Verification},
     message::{Request, Response},
-    version::FormatVersion,
 };
 
 use crate::{Client, core::Recipient};
@@ -99,11 +98,8 @@ impl Client {
     }
 
     /// Returns the `[archive]` table with which the log nodes run, which is `Some(None)` without an
-    /// archive. Returns `None` if the metadata leader does not report it, as before format version 4.
+    /// archive. Returns `None` if the metadata leader does not report it.
     pub async fn fetch_archive_config(&self) -> Result<Option<Option<ArchiveConfig>>, Error> {
-        if self.get_cluster_map().active_version < FormatVersion::V4 {
-            return Ok(None);
-        }
         let request = Request::Backup(BackupRequest::GetStatus);
         let response = self.send_request(Recipient::Leader(GroupId::METADATA), request).await?;
         Ok(match expect_variant!(response, Response::Backup)? {

@@ -11,7 +11,6 @@ use tailfold_protocol::{
     codec::encode_stored,
     metadata::{Change, ChangeResult, ExpectedState, MetadataRequest, MetadataResponse},
     pause::{Directive, DirectiveAction},
-    version::FormatVersion,
 };
 use xxhash_rust::xxh3::xxh3_128;
 
@@ -127,26 +126,6 @@ impl Client {
         change: &Change,
     ) -> Result<Arc<ClusterMap>, Error> {
         let (change_id, mut map) = (self.compute_change_id(context, change), context.map.clone());
-        // Before version 4, the metadata leader can be of release 0.3, which ignores `expected`.
-        if map.active_version < FormatVersion::V4
-            && let Change::Deploy { app, .. } | Change::Promote { app, .. } = change
-            && (context.checked_deployment.is_some() || !self.is_within_retry_window(context))
-        {
-            let expected_id = context.checked_deployment.unwrap_or(get_latest_id(&map, app));
-            map = self.fetch_cluster_map().await?;
-            if get_latest_id(&map, app) != expected_id
-                && self.fetch_change_result(context, change).await?.is_none()
-            {
-                return Err(context.build_conflict_error());
-            }
-        }
-        // A metadata leader of release 0.2 cannot decode an allowance.
-        let mut sent_change = change.clone();
-        if map.active_version < FormatVersion::V3
-            && let Change::Deploy { .. } | Change::Promote { .. } | Change::Rollback { .. } = change
-        {
-            sent_change.remove_implied_allowance(self.fetch_cluster_map().await?.active_version);
-        }
         // Of the checked deployment and the caller's, the earlier one must be the latest.
         let revision =
             self.expected_state.filter(|_| !matches!(change, Change::CompleteRedrive { .. }));
@@ -158,9 +137,9 @@ impl Client {
                 let deployment = context.checked_deployment.unwrap_or(state.deployment);
                 caller_state.unwrap_or(ExpectedState { deployment, repeated_at, ..state })
             });
-            let (actor, copy) = (context.actor.clone(), Box::new(sent_change.clone()));
+            let (actor, copy) = (context.actor.clone(), Box::new(change.clone()));
             let request = MetadataRequest::Change { change_id, actor, change: copy, expected };
-            map = match self.request_change(&map, request).await? {
+            map = match self.request_metadata(request).await? {
                 MetadataResponse::ClusterMap(current) => current,
                 response => return expect_variant!(response, MetadataResponse::Changed),
             };
@@ -185,11 +164,6 @@ impl Client {
         context: &ChangeContext,
         change: &Change,
     ) -> Result<Option<ChangeResult>, Error> {
-        if self.idempotency_key.is_none()
-            && self.get_cluster_map().active_version < FormatVersion::V4
-        {
-            return Ok(None);
-        }
         let change_id = self.compute_change_id(context, change);
         let response =
             self.request_metadata(MetadataRequest::GetChangeResult { change_id }).await?;

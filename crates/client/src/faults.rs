@@ -5,7 +5,6 @@ mod removed_timers;
 use std::{
     collections::{BTreeMap, BTreeSet, VecDeque},
     ops::Range,
-    time::Duration,
 };
 
 use futures_util::{
@@ -25,7 +24,6 @@ use tailfold_protocol::{
     pause::Incident,
     records::{InputBatch, InputRecord, OutputBatch, OutputBody, OutputRecord},
     shard::{LogKind, OutputStart, ShardRequest, ShardResponse, WorkloadInfo, WorkloadQuery},
-    version::FormatVersion,
 };
 
 use self::removed_timers::RemovedTimers;
@@ -86,8 +84,6 @@ struct FaultScanner {
     /// The next output, if the last read ended among the timers before the first of those inputs.
     next_output: Option<OutputOffset>,
     scans_history: bool,
-    /// Whether format version 4 is active, which keeps open faults past the audit horizon.
-    is_v4: bool,
     /// The number of faults in `info.open_faults` that have not been read.
     unread_count: u64,
     /// The number of faults that were read, and whose inputs were trimmed before their redrive.
@@ -103,7 +99,6 @@ struct FaultScanner {
 
 impl FaultScanner {
     async fn open(client: Client, info: WorkloadInfo, scans_history: bool) -> Result<Self, Error> {
-        let is_v4 = client.get_cluster_map().active_version >= FormatVersion::V4;
         let mut ranges: VecDeque<_> =
             info.open_faults.iter().map(|range| range.start..range.end).collect();
         let from = ranges.front().filter(|_| !scans_history).map_or(0, |range| range.start.0);
@@ -116,9 +111,6 @@ impl FaultScanner {
             ranges.iter_mut().for_each(|range| range.end = range.end.min(first));
             ranges.push_back(first..end);
         }
-        if !is_v4 {
-            ranges.iter_mut().for_each(|range| range.start = range.start.max(first));
-        }
         let unread_count = info.open_faults.iter().map(|range| range.fault_count).sum();
         let (first_offset, next_output) = (first, None);
         Ok(Self {
@@ -128,7 +120,6 @@ impl FaultScanner {
             first_offset,
             next_output,
             scans_history,
-            is_v4,
             unread_count,
             trimmed_count: 0,
             call_id: None,
@@ -209,7 +200,7 @@ impl FaultScanner {
         let WorkloadInfo { app, key, input_tail, .. } = &self.info;
         let passed = self.info.untracked_fault_range.start..self.info.closed_fault_offset;
         let is_candidate = |offset: &InputOffset| match prefixes.get(offset) {
-            Some((FaultKind::Message, _)) if self.is_v4 && *offset < passed.start => true,
+            Some((FaultKind::Message, _)) if *offset < passed.start => true,
             Some((FaultKind::Message | FaultKind::Timer, _)) => passed.contains(offset),
             _ => false,
         };
@@ -303,31 +294,14 @@ impl FaultScanner {
         let near_count =
             items.partition_point(|item| get_offset(item) < from + MAX_INPUTS_PER_READ);
         let limit = (get_offset(&items[near_count - 1]).0 - from.0 + 1) as u32;
-        let build_query = |from| match self.is_v4 {
-            true => WorkloadQuery::FaultInputs { from: InputOffset(from), limit },
-            false => WorkloadQuery::Inputs { from: InputOffset(from), limit },
-        };
+        let build_query = |from| WorkloadQuery::FaultInputs { from: InputOffset(from), limit };
         expect_variant!(self.read_retained(from.0, build_query).await?, ShardResponse::Inputs)
     }
 
     async fn read_outputs(&self, from: OutputStart, limit: u32) -> Result<OutputBatch, Error> {
         let (client, WorkloadInfo { app, key, .. }) = (&self.client, &self.info);
-        let response = match from {
-            _ if self.is_v4 => {
-                client.read_workload(*app, key, WorkloadQuery::FaultOutputs { from, limit }).await?
-            }
-            OutputStart::Input(from) => {
-                client
-                    .read_workload(*app, key, WorkloadQuery::OutputsOfInputs { from, limit })
-                    .await?
-            }
-            OutputStart::Output(from) => {
-                let wait = Duration::ZERO;
-                let build_query =
-                    |from| WorkloadQuery::Outputs { from: OutputOffset(from), limit, wait };
-                self.read_retained(from.0, build_query).await?
-            }
-        };
+        let response =
+            client.read_workload(*app, key, WorkloadQuery::FaultOutputs { from, limit }).await?;
         expect_variant!(response, ShardResponse::Outputs)
     }
 
@@ -426,18 +400,14 @@ impl FaultScanner {
     async fn prepare_redrive(
         &mut self,
         faults: &mut Vec<Fault>,
-        mut end: InputOffset,
+        end: InputOffset,
         replay: Option<TimerReplay<'_>>,
     ) -> Result<InputOffset, Error> {
-        let needs_v4 = |fault: &&Fault| !self.is_open_in_ledger(fault.input_offset);
-        if let Some(fault) = faults.iter().find(needs_v4).filter(|_| !self.is_v4) {
-            end = end.min(fault.input_offset);
-        }
         let timers =
             faults.iter().filter(|fault| is_removed_timer(fault) && fault.input_offset < end);
         let offsets: Vec<_> = timers.map(|fault| fault.input_offset).collect();
         let Some(&first) = offsets.first() else { return Ok(end) };
-        match replay.filter(|_| self.is_v4) {
+        match replay {
             Some(replay) if self.restore_timers(&offsets, replay).await? => {
                 faults.retain(|fault| {
                     !is_removed_timer(fault) || !self.removed_timers.is_changed(fault.input_offset)
@@ -456,7 +426,7 @@ impl FaultScanner {
         }
         let dismissed_counts: Vec<_> = faults
             .chunk_by(|left, right| left.input_offset == right.input_offset)
-            .filter(|faults| self.is_v4 && self.is_counted(&faults[0]))
+            .filter(|faults| self.is_counted(&faults[0]))
             .map(|faults| (faults[0].input_offset, faults.len() as u64))
             .collect();
         for counts in dismissed_counts.chunks(REDRIVE_BATCH_BYTES / size_of::<(InputOffset, u64)>())
@@ -647,8 +617,7 @@ impl Client {
         let map = self.apply_change(change, actor.clone()).await?;
         let app = map.find_application(app_name)?;
         // A retry continues an unfinished attempt. After a finished one, it would close later faults.
-        let has_identity =
-            self.idempotency_key.is_some() && map.active_version >= FormatVersion::V4;
+        let has_identity = self.idempotency_key.is_some();
         let build_completion = |summary| Change::CompleteRedrive {
             app: app_name.to_owned(),
             key: selection.key.clone(),

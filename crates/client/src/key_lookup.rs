@@ -8,7 +8,6 @@ use tailfold_protocol::{
     limits::MAX_KEY_QUERY_BATCH_BYTES,
     records::{KeyQueryBatch, KeyStatus},
     shard::{ShardRequest, ShardResponse},
-    version::FormatVersion,
 };
 
 use crate::{Client, error::describe_wrong_response};
@@ -42,9 +41,6 @@ impl Client {
         import: &ImportRef,
         request: ShardRequest,
     ) -> Result<ImportStatus, Error> {
-        if self.get_cluster_map().active_version < FormatVersion::V4 {
-            return Ok(ImportStatus::default());
-        }
         let response = self.request_shard(self.locate_shard(import.app, &import.key), request);
         expect_variant!(response.await?, ShardResponse::Import)
     }

@@ -47,7 +47,6 @@ mod follower;
 mod key_lookup;
 mod listing;
 mod live_query;
-mod lost_deployments;
 mod map_cache;
 mod overrides;
 mod pauses;

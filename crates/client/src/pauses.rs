@@ -7,7 +7,6 @@ use tailfold_protocol::{
     metadata::Change,
     pause::{ApplicationStatus, Directive, DirectiveAction, Incident, Pause, PauseCause},
     shard::{ShardRequest, ShardResponse, WorkloadInfo},
-    version::FormatVersion,
 };
 
 use crate::{Client, changes::ChangeContext};
@@ -96,9 +95,7 @@ impl Client {
         key: &str,
         pause: &Pause,
     ) -> Result<Option<u32>, Error> {
-        if pause.cause != PauseCause::Operator
-            || self.fetch_cluster_map().await?.active_version < FormatVersion::V3
-        {
+        if pause.cause != PauseCause::Operator {
             return Ok(pause.find_timer_index());
         }
         let inputs = match self.read_inputs(app, key, pause.offset, 1).await {

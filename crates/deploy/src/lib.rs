@@ -243,16 +243,6 @@ pub async fn promote_canary_with(
         candidate.allowed_changes.add_paths(&allowed_changes);
         dry_run = check_candidate(client, auditor, app, candidate, module, allowances).await?;
     }
-    // A metadata leader of release 0.3 would apply the inheritance of its version without a check.
-    let version = client.get_cluster_map().active_version;
-    if !allowances.state_change
-        && deployments.last().is_some_and(|latest| {
-            latest.canary.is_some() && Releases(&deployments).is_allowance_promoted(latest, version)
-        })
-    {
-        let feature = "promoting a canary without its allowance of state changes";
-        version.require(FormatVersion::V4, feature)?;
-    }
     let options =
         CopyOptions { allows_state_change: allowances.state_change, allowed_changes, actor };
     let deployment = client.promote_deployment(app, latest_id, options).await?;

@@ -16,7 +16,6 @@ use tailfold_protocol::{
     cluster::ClusterMap,
     kafka::{CONTACT_LIFETIME, GatewayHeartbeat, HEARTBEAT_INTERVAL, KafkaResponse},
     shard::{ShardRequest, ShardResponse},
-    version::FormatVersion,
 };
 use tokio::{
     sync::Notify,
@@ -210,9 +209,7 @@ impl Presence {
             (client.with_timeout(HEARTBEAT_INTERVAL), token_client.get_cluster_map());
         loop {
             let map = token_client.wait_for_cluster_map(previous.version).await;
-            if map.active_version >= FormatVersion::V4
-                && previous.tokens.keys().any(|hash| !map.tokens.contains_key(hash))
-            {
+            if previous.tokens.keys().any(|hash| !map.tokens.contains_key(hash)) {
                 let heartbeat = self.get_view().create_heartbeat(map.version);
                 // The next round repeats a heartbeat that fails.
                 let _ = client
@@ -237,17 +234,6 @@ impl Presence {
             let peers = Vec::from_iter(gateways.filter(|gateway| *gateway != node));
             let started_at = Instant::now();
             let contacted_at = Some(started_at);
-            // Version 2 has no heartbeats, so another request shows the contact.
-            if map.active_version < FormatVersion::V3 {
-                let request = ShardRequest::ReportThrottles(Vec::new());
-                let results =
-                    map.list_shards().map(|shard| client.request_shard(shard, request.clone()));
-                if join_all(results).await.iter().any(Result::is_ok) {
-                    self.update_view(|view| *view = View { contacted_at, ..View::default() });
-                }
-                round_end.await;
-                continue;
-            }
             let map_version = token_client.get_cluster_map().version;
             let request =
                 ShardRequest::ExchangeHeartbeat(self.get_view().create_heartbeat(map_version));

@@ -91,32 +91,8 @@ impl Applications {
                 }
                 Ok(())
             }
-            Change::Promote { allows_state_change: false, .. }
-                if releases.is_allowance_promoted(latest, map.active_version)
-                    && !releases.is_allowance_promoted(latest, FormatVersion::V4) =>
-            {
-                let feature = "promoting a canary without its allowance of state changes";
-                map.active_version.require(FormatVersion::V4, feature)
-            }
             _ => Ok(()),
         }
-    }
-
-    /// Refuses a promotion by a client of release 0.3, which sends an allowance that it inherited
-    /// under the rule of version 3 as an explicit one.
-    pub(crate) fn check_older_promotion(&self, map: &ClusterMap, name: &str) -> Result<(), Error> {
-        let releases = self.get_releases(map.find_application(name)?);
-        if let Some(latest) = releases.0.last().filter(|latest| latest.canary.is_some())
-            && releases.is_allowance_promoted(latest, FormatVersion::V3)
-            && !releases.is_allowance_promoted(latest, FormatVersion::V4)
-        {
-            return Err(Error::InvalidRequest(format!(
-                "deployment {} allows state changes for some workloads, and a promotion by this \
-                 client would allow them for all; upgrade the command line or the gateway",
-                latest.id
-            )));
-        }
-        Ok(())
     }
 
     /// Returns whether `change` could undo or repeat one that took effect after `expected`.
@@ -129,8 +105,6 @@ impl Applications {
         let Change::IssueDirective { directive: Directive { key, action }, .. } = change else {
             return ExpectedState::from_map(map, change).is_some_and(|actual| {
                 actual.deployment != expected.deployment
-                    || (map.active_version < FormatVersion::V4
-                        && actual.recovered_at != expected.recovered_at)
                     || (expected.lacks_repetition(map, change) && !self.is_repetition(map, change))
             });
         };
@@ -424,16 +398,6 @@ fn check_first_deployment(name: &str, options: &ReleaseOptions) -> Result<(), Er
     Ok(())
 }
 
-/// A client of release 0.2 cannot name a timer, so its skip means whatever has faulted at its offset.
-pub(crate) fn complete_older_skip(change: &mut Change) {
-    if let Change::IssueDirective { directive, .. } = change
-        && let DirectiveAction::SkipInput { expected_offset: Some(_), expected_timer_index } =
-            &mut directive.action
-    {
-        *expected_timer_index = Some(ANY_TIMER_INDEX);
-    }
-}
-
 /// Returns a new deployment of the module and the settings of `source` to every workload.
 fn copy_deployment(
     source: &Deployment,
@@ -704,19 +668,12 @@ mod tests {
             application.deploy_module(3, options);
             let TestApplication { applications, map } = &mut application;
             map.active_version = version;
-            // Such an entry replays as it ran, and no leader proposes another one.
-            let change = Change::Promote {
-                app: "app".into(),
-                allows_state_change: false,
-                allowed_changes: Default::default(),
-            };
-            let is_refused = applications.check_proposal(map, &change).is_err();
-            assert!(applications.check_older_promotion(map, "app").is_err());
+            // Such an entry replays as it ran.
             applications
                 .promote_canary(map, "app", false, &AllowedChanges::default(), Timestamp(0))
                 .unwrap();
             let is_inherited = application.get_latest().allows_state_change;
-            assert_eq!([is_refused, is_inherited], [version == FormatVersion::V3; 2]);
+            assert_eq!(is_inherited, version == FormatVersion::V3);
         }
     }
 

@@ -10,14 +10,10 @@ mod state;
 mod timer_reach;
 mod tokens;
 
-use std::{
-    collections::{BTreeMap, VecDeque},
-    sync::Arc,
-    time::Duration,
-};
+use std::{collections::VecDeque, sync::Arc, time::Duration};
 
 use tailfold_protocol::{
-    AppId, ConnectionId, DeploymentId, Error, GroupId, InputOffset, LogIndex, MonotonicTime, Role,
+    ConnectionId, DeploymentId, Error, GroupId, InputOffset, LogIndex, MonotonicTime, Role,
     Timestamp,
     access::{Action, Scope},
     cluster::ClusterMap,
@@ -54,9 +50,6 @@ pub struct Metadata {
     is_time_advance_requested: bool,
     leading_since: MonotonicTime,
     proposed: VecDeque<(LogIndex, Session, Requester)>,
-    /// Before format version 4, the index of this leader's last change of each application, until it
-    /// is applied.
-    unapplied_changes: BTreeMap<AppId, LogIndex>,
     reads: VecDeque<(u64, Session, Requester, MetadataRequest)>,
     last_barrier_id: u64,
 }
@@ -81,7 +74,6 @@ impl Metadata {
             is_time_advance_requested: false,
             leading_since: MonotonicTime(0),
             proposed: VecDeque::new(),
-            unapplied_changes: BTreeMap::new(),
             reads: VecDeque::new(),
             last_barrier_id: 0,
         })
@@ -116,17 +108,16 @@ impl Metadata {
             context.consensus.request_read_barrier(self.last_barrier_id);
             return Ok(());
         };
-        let mut change = *change;
-        let app = change.find_application(map).filter(|_| active_version < FormatVersion::V4);
+        let change = *change;
         let version = match change {
             Change::ActivateVersion { version, .. } => version,
             _ => active_version,
         };
-        change.remove_implied_allowance(version);
-        if version >= FormatVersion::V4
-            && context.network.get_wire_version(session.connection) < FormatVersion::V3
-        {
-            applications::complete_older_skip(&mut change);
+        if version < FormatVersion::OLDEST_LIVE {
+            return Err(Error::Unavailable(format!(
+                "the metadata group is activating format version {}",
+                FormatVersion::OLDEST_LIVE
+            )));
         }
         change.check_allowed_changes(active_version)?;
         if let Change::Deploy { module, limits, .. } = &change {
@@ -141,32 +132,14 @@ impl Metadata {
             && self.state.find_known_result(change_id).is_none()
         {
             recovery::check_shard_reports(&metadata.map, &change)?;
-            // An entry before version 4 has no expected state, so the leader compares it instead.
-            if let Some((app, expected)) = app.zip(expected) {
-                if self.unapplied_changes.contains_key(&app) {
-                    let cause = "another change of the application is being committed";
-                    return Err(Error::Overloaded(cause.into()));
-                } else if metadata.applications.is_superseded(&metadata.map, &change, expected) {
-                    let response = MetadataResponse::ClusterMap(session.filter_map(&metadata.map));
-                    requester.send_result(context, Ok(Response::Metadata(response)));
-                    return Ok(());
-                }
-            }
             metadata.applications.check_proposal(&metadata.map, &change)?;
-            if let Change::Promote { app, allows_state_change: true, .. } = &change
-                && context.network.get_wire_version(session.connection) < FormatVersion::V4
-            {
-                metadata.applications.check_older_promotion(&metadata.map, app)?;
-            }
         }
         let time = get_proposal_time(context)
             .ok_or_else(|| Error::Unavailable("the metadata leader is not ready".into()))?;
-        let expected = expected.filter(|_| active_version >= FormatVersion::V4);
         let command = Command::Change { change_id, actor, time, change, expected };
         let entry =
             encode_stored_in(version, &command).map_err(|error| error.into_refusal(version))?;
         let index = context.consensus.propose_entry(entry.into());
-        self.unapplied_changes.extend(app.map(|app| (app, index)));
         self.proposed.push_back((index, session, requester));
         Ok(())
     }
@@ -360,7 +333,6 @@ impl Service for Metadata {
         if has_time {
             context.consensus.record_committed_time(context.now.monotonic, self.state.time);
         }
-        self.unapplied_changes.retain(|_, last_index| *last_index > index);
         let waiter = self.proposed.pop_front_if(|(proposed_index, ..)| *proposed_index == index);
         if let Some(((_, session, requester), map)) = waiter.zip(self.get_cluster_map()) {
             let response = result.map(|outcome| match outcome {
@@ -424,7 +396,6 @@ impl Service for Metadata {
         context.consensus.record_committed_time(context.now.monotonic, self.state.time);
         (self.has_proposed_initialization, self.has_unapplied_recovery) = (false, false);
         self.leading_since = context.now.monotonic;
-        self.unapplied_changes.clear();
         for (.., requester) in self.proposed.drain(..) {
             let error = context.build_lost_leadership_error();
             requester.send_error(context, error);

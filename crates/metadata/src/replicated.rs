@@ -72,7 +72,7 @@ pub struct ReplicatedState {
     completed_changes: VecDeque<CompletedChange>,
     #[serde(default, with = "since_v4")]
     pub(crate) origin: HistoryOrigin,
-    /// The results of changes without an expected state, which version 3 cannot store. Only reads
+    /// The results of changes without an expected state, as in version 3. Only reads
     /// use them, because replicas differ in them.
     #[serde(skip)]
     volatile_results: VecDeque<(u128, ChangeResult)>,

@@ -46,8 +46,7 @@ pub enum MetadataRequest {
 pub struct ExpectedState {
     pub deployment: DeploymentId,
     pub directive: DirectiveId,
-    /// The metadata group's last recovery. Before format version 4, a release also needs that it is still
-    /// the last one, because its client has asked the shards for the deployments that it lost.
+    /// Unused, and part of the stored format.
     pub recovered_at: Option<Timestamp>,
     /// The application's `repeated_at`, or its default, in the revision that an HTTP caller has read.
     /// If present, a release that adds a deployment also needs that it is unchanged.
@@ -62,7 +61,7 @@ impl ExpectedState {
         Some(Self {
             deployment: application.map(|app| app.latest_deployment).unwrap_or_default(),
             directive: application.map(|app| app.latest_directive).unwrap_or_default(),
-            recovered_at: map.recoveries.get(&GroupId::METADATA).copied(),
+            recovered_at: None,
             repeated_at: None,
         })
     }
@@ -227,17 +226,6 @@ pub struct LostDirective {
 }
 
 impl Change {
-    /// Before format version 3, every deployment allows state changes, and no entry can say so.
-    pub fn remove_implied_allowance(&mut self, active_version: FormatVersion) {
-        let allows_state_change = match self {
-            Self::Deploy { options, .. } => &mut options.allows_state_change,
-            Self::Promote { allows_state_change, .. }
-            | Self::Rollback { allows_state_change, .. } => allows_state_change,
-            _ => return,
-        };
-        *allows_state_change &= active_version >= FormatVersion::V3;
-    }
-
     /// See [`AllowedChanges::check_release`].
     pub fn check_allowed_changes(&self, active_version: FormatVersion) -> Result<(), Error> {
         match self {

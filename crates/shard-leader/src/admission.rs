@@ -7,7 +7,7 @@ use tailfold_protocol::{
     cluster::ClusterMap,
     codec::encode_stored_in,
     effect::EncodedCause,
-    kafka::{KafkaCommand, Part, sequences::PartHeader},
+    kafka::KafkaCommand,
     limits::{MAX_APPEND_BATCH_BYTES, MAX_KEY_QUERY_BATCH_BYTES, MAX_RECORD_BYTES},
     origin::Redrive,
     records::AppendBatch,
@@ -28,7 +28,7 @@ pub fn check_request(
 ) -> Result<(), Error> {
     let map = context.cluster_map;
     let grant = session.find_valid_grant(map, state.time)?;
-    // A new shard and the data of release 0.1 are in version 1 until the leader's first entry.
+    // A new shard, and one whose data is from before version 4, are below that until the leader's first entry.
     if state.active_version < FormatVersion::OLDEST_LIVE
         || (state.time == Timestamp(0) && state.active_version < map.active_version)
     {
@@ -47,35 +47,11 @@ pub fn check_request(
         ShardRequest::KafkaCommand(command) => {
             check_kafka_access(session)?;
             match &**command {
-                KafkaCommand::AppendPart(Part {
-                    header: PartHeader { evidence: Some(_), .. },
-                    ..
-                })
-                | KafkaCommand::ResumeStream { pipeline_id: Some(_), .. }
-                    if state.active_version < FormatVersion::V4 =>
-                {
-                    Err(build_activation_error(context))
-                }
                 KafkaCommand::AppendPart(part) => {
-                    check_records(context, state, session, &part.records)?;
-                    let mut records = part.records.iter().flatten();
-                    if state.active_version < FormatVersion::V3
-                        && records.any(|record| !record.idempotency_key.is_empty())
-                    {
-                        return Err(build_activation_error(context));
-                    }
-                    Ok(())
+                    check_records(context, state, session, &part.records)
                 }
                 // Otherwise each new epoch would save the parts for the other shards again.
                 KafkaCommand::ResumeStream { .. } => check_disks(context),
-                KafkaCommand::RecordRefusal { .. } if state.active_version < FormatVersion::V4 => {
-                    Err(build_activation_error(context))
-                }
-                KafkaCommand::SealStream { .. } | KafkaCommand::RecordWarning(_)
-                    if state.active_version < FormatVersion::V3 =>
-                {
-                    Err(build_activation_error(context))
-                }
                 _ => Ok(()),
             }
         }
@@ -116,9 +92,6 @@ pub fn check_request(
             check_shard(context, import.app, &import.key)?;
             check_installation(context, state, import.app)?;
             match request {
-                _ if state.active_version < FormatVersion::V4 => {
-                    Err(build_activation_error(context))
-                }
                 ShardRequest::RecordImport { .. } => check_disks(context),
                 _ => Ok(()),
             }
@@ -350,11 +323,6 @@ fn check_redrive(
              use the HTTP API",
             state.active_version
         )));
-    }
-    if (redrive.call.is_some() || redrive.undismissed_end.0 > 0)
-        && state.active_version < FormatVersion::V4
-    {
-        return Err(build_activation_error(context));
     }
     check_shard(context, *app, key)?;
     Error::check_size("the batch", inputs.get_size_bytes(), MAX_APPEND_BATCH_BYTES)?;

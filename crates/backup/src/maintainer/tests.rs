@@ -2,7 +2,6 @@
 
 use tailfold_protocol::{
     archive::ArchiveConfig, backup::Period, machine::Job, memory::MemoryBudget,
-    version::FormatVersion,
 };
 use tailfold_storage::{
     Archive, ArchiveOpener, ManualExecutor, MemoryArchive, Storage, StoreConfig,
@@ -82,7 +81,6 @@ impl Leader {
             override_count: 0,
             history_origin: Default::default(),
             first_entry_time: None,
-            active_version: FormatVersion::LATEST,
             restore_window: Duration::from_hours(1),
             shard_count: 1,
             registration: None,

@@ -9,10 +9,9 @@ use std::{
 use tailfold_protocol::{
     AppId, Error, GroupId, MonotonicTime, NodeId, RequestId,
     message::{Message, Request, Response},
-    metadata::{Change, MetadataRequest, MetadataResponse},
+    metadata::{Change, MetadataRequest},
     shard::{Append, ShardRequest, WorkloadQuery, WorkloadRef},
     time::select_earliest,
-    version::FormatVersion,
     wait::BatchWait,
 };
 
@@ -334,17 +333,6 @@ impl Requests {
             check_time = request.retry_time;
             self.delayed.push(request);
         } else if let Some(destination) = request.find_destination(context) {
-            // A node of release 0.3 has no results of changes, and cannot decode this request.
-            if let Message::Request {
-                request: Request::Metadata(MetadataRequest::GetChangeResult { .. }),
-                ..
-            } = request.message
-                && context.router.get_cluster_map().active_version < FormatVersion::V4
-                && context.network.get_wire_version(destination.connection) < FormatVersion::V4
-            {
-                let response = Response::Metadata(MetadataResponse::ChangeResult(None));
-                return (request.callback)(Ok(response));
-            }
             // Later attempts last longer, so that a slow read completes.
             let (Recipient::Leader(group) | Recipient::Replica(group, _)) = request.recipient;
             let timeout = context.router.get_attempt_timeout(group, destination);

@@ -16,7 +16,6 @@ use tailfold_protocol::{
     machine::{Event, Network, Target},
     message::Message,
     time::select_earliest,
-    version::FormatVersion,
 };
 
 /// How often a request without a destination looks for one.
@@ -57,16 +56,14 @@ struct Link {
 impl Link {
     fn send_placements(&self, network: &mut dyn Network, map: &ClusterMap, rank: MapRank) {
         let Some(connection) = self.connection.filter(|_| self.is_established) else { return };
-        if network.get_wire_version(connection) >= FormatVersion::V4 {
-            let Target { node, lane, .. } = self.target;
-            let groups = map.list_groups().filter(|group| map.get_lane(*group) == lane);
-            let placements = groups.filter_map(|group| {
-                let placement = map.get_placement(group)?;
-                placement.replicas.contains(&node).then(|| (group, placement.clone()))
-            });
-            let placements = KnownPlacements { rank, placements: placements.collect() };
-            network.send(connection, &Message::KnownPlacements(placements));
-        }
+        let Target { node, lane, .. } = self.target;
+        let groups = map.list_groups().filter(|group| map.get_lane(*group) == lane);
+        let placements = groups.filter_map(|group| {
+            let placement = map.get_placement(group)?;
+            placement.replicas.contains(&node).then(|| (group, placement.clone()))
+        });
+        let placements = KnownPlacements { rank, placements: placements.collect() };
+        network.send(connection, &Message::KnownPlacements(placements));
     }
 }
 

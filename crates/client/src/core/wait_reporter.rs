@@ -7,7 +7,6 @@ use std::{collections::BTreeMap, time::Duration};
 use tailfold_protocol::{
     AppId, GroupId, MonotonicTime,
     cluster::ClusterMap,
-    version::FormatVersion,
     wait::{BATCH_REPORT_INTERVAL, BatchWait},
 };
 
@@ -40,7 +39,7 @@ impl WaitReporter {
         let waits = std::mem::take(&mut self.waits).into_values();
         (self.due_at, self.report_count) = (None, self.report_count + 1);
         let shard = GroupId((self.report_count % map.shards.len()) as u32);
-        (shard, waits.filter(|_| map.active_version >= FormatVersion::V3).collect())
+        (shard, waits.collect())
     }
 
     /// Returns when the next report is due. `is_busy` is whether any batch can be waiting.

@@ -34,7 +34,7 @@ use xxhash_rust::xxh3::xxh3_64;
 use super::{
     PendingAppend,
     key_conflicts::build_late_conflict_error,
-    parts::{PartSender, PendingParts, allocate_id, has_history, store_refusal},
+    parts::{PartSender, PendingParts, allocate_id, store_refusal},
     renumbering::EpochResults,
     retries::Attempt,
     segments::divide_batch,
@@ -143,7 +143,7 @@ impl BatchRun {
     ) -> Result<PendingAppend, Refusal> {
         let broker = &caller.broker;
         let segments = divide_batch(&caller.get_map(), &batch)?;
-        if self.sender.take_if(|sender| sender.is_outdated(broker, &segments)).is_some() {
+        if self.sender.take_if(|sender| sender.is_outdated(&segments)).is_some() {
             self.completion.clone().await?;
         }
         let sender = match &mut self.sender {
@@ -156,8 +156,7 @@ impl BatchRun {
                     epoch: self.epoch,
                     id: BatchId { first, end, checksum: segments[0].compute_checksum() },
                     is_oldest_pending: self.has_oldest_batch,
-                    follows_refusal: has_history(broker)
-                        && self.results.refused_end == Some((self.epoch, first)),
+                    follows_refusal: self.results.refused_end == Some((self.epoch, first)),
                     created_at: batch.get_max_timestamp(),
                     allocated_at: stream.producer.get_allocation_time(),
                 };
@@ -272,7 +271,6 @@ impl IdempotentProducers {
             Err(refusal) => {
                 let refusal = self.fail_run(sequence, &mut run, refusal).await;
                 if is_content_error(refusal.code)
-                    && has_history(&caller.broker)
                     && let Some(refused_end) = run.results.refused_end
                     && let Ok(app) = caller.resolve_input(topic, partition)
                 {

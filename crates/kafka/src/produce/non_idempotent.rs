@@ -104,9 +104,7 @@ impl NonIdempotentProducers {
 
 /// Does not wait for the shard, which the batch need not depend on.
 fn send_warning(broker: &Broker, warning: ProducerWarning) {
-    if broker.client.get_cluster_map().active_version >= FormatVersion::V3 {
-        drop(broker.send_command(WARNING_SHARD, KafkaCommand::RecordWarning(warning)));
-    }
+    drop(broker.send_command(WARNING_SHARD, KafkaCommand::RecordWarning(warning)));
 }
 
 /// A retry repeats the saved records of a batch without a producer id. A partly saved batch

@@ -16,7 +16,6 @@ use tailfold_protocol::{
         history::PartEvidence,
         sequences::{BatchId, FirstBatch, Pipeline, ResumeError, StreamReport},
     },
-    version::FormatVersion,
 };
 
 use super::{
@@ -38,8 +37,7 @@ pub(super) type PendingParts = BoxFuture<'static, Result<bool, Refusal>>;
 /// Sends consecutive batches of one stream.
 pub(super) struct PartSender {
     stream: StreamId,
-    /// `None` before format version 4.
-    pipeline_id: Option<u64>,
+    pipeline_id: u64,
     /// The shards without which the pipeline has started.
     skipped_shards: Vec<GroupId>,
     guard: RepetitionGuard,
@@ -165,10 +163,6 @@ async fn collect_reports(
     Ok((reports.into_iter().map(Option::unwrap_or_default).collect(), skipped_shards))
 }
 
-pub(super) fn has_history(broker: &Broker) -> bool {
-    broker.client.get_cluster_map().active_version >= FormatVersion::V4
-}
-
 impl PartSender {
     pub async fn resume(
         caller: &Caller,
@@ -177,8 +171,8 @@ impl PartSender {
         results: &EpochResults,
     ) -> Result<Self, Refusal> {
         let (broker, epoch) = (&caller.broker, batch.epoch);
-        let pipeline_id = has_history(broker).then(|| broker.draw_random());
-        let resume = KafkaCommand::ResumeStream { stream, epoch, pipeline_id };
+        let pipeline_id = broker.draw_random();
+        let resume = KafkaCommand::ResumeStream { stream, epoch, pipeline_id: Some(pipeline_id) };
         let skippable_shards = list_skippable_shards(caller, batch, segments).await?;
         let (mut reports, mut skipped_shards) =
             collect_reports(broker, &resume, &skippable_shards).await?;
@@ -217,9 +211,8 @@ impl PartSender {
 
     /// Returns whether the pipeline started before the activation of format version 4, or without a
     /// shard that `segments` need.
-    pub fn is_outdated(&self, broker: &Broker, segments: &[Segment]) -> bool {
-        (self.pipeline_id.is_none() && has_history(broker))
-            || self.skipped_shards.iter().any(|shard| has_records(segments, *shard))
+    pub fn is_outdated(&self, segments: &[Segment]) -> bool {
+        self.skipped_shards.iter().any(|shard| has_records(segments, *shard))
     }
 
     /// Sends the `segments` of `batch`, or refuses it before any is sent. The result succeeds once
@@ -283,18 +276,18 @@ impl PartSender {
     ) -> PendingParts {
         let pipeline = &mut self.progress.lock().pipeline;
         let batch = pipeline.begin_batch(segment.record_count, segment.compute_checksum());
-        let responses =
-            segment.into_parts().map(|(shard, part)| {
-                let mut header = pipeline.add_part(batch, shard, part.record_count);
-                let fingerprints = part.fingerprints.first().zip(part.fingerprints.last());
-                let fingerprints = fingerprints.map(|(first, last)| [*first, *last]);
-                header.evidence =
-                    self.pipeline_id.zip(whole_batch).map(|(pipeline_id, whole_batch)| {
-                        PartEvidence { pipeline_id, whole_batch, fingerprints }
-                    });
-                let part = Part { stream: self.stream, header, records: part.records };
-                (shard, broker.send_command(shard, KafkaCommand::AppendPart(part)))
+        let responses = segment.into_parts().map(|(shard, part)| {
+            let mut header = pipeline.add_part(batch, shard, part.record_count);
+            let fingerprints = part.fingerprints.first().zip(part.fingerprints.last());
+            let fingerprints = fingerprints.map(|(first, last)| [*first, *last]);
+            header.evidence = whole_batch.map(|whole_batch| PartEvidence {
+                pipeline_id: self.pipeline_id,
+                whole_batch,
+                fingerprints,
             });
+            let part = Part { stream: self.stream, header, records: part.records };
+            (shard, broker.send_command(shard, KafkaCommand::AppendPart(part)))
+        });
         let (responses, progress) = (Vec::from_iter(responses), self.progress.clone());
         let completion = async move {
             let mut has_key_conflict = previous.await?;

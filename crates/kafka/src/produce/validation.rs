@@ -11,7 +11,6 @@ use tailfold_protocol::{
     limits::MAX_RECORD_BYTES,
     quoted_string::remove_quotes,
     records::AppendRecord,
-    version::FormatVersion,
 };
 
 use crate::{
@@ -53,8 +52,6 @@ pub(super) fn check_partition_count(body: &[u8]) -> Result<(), ConnectionError> 
 pub(super) struct InputBatch<'a> {
     pub app: AppId,
     grant: &'a Grant,
-    /// Shards look up the idempotency keys of Kafka records from format version 3.
-    has_idempotency_keys: bool,
     batch: Batch<'a>,
 }
 
@@ -102,8 +99,7 @@ impl<'a> InputBatch<'a> {
         {
             "the batch has a producer id with a negative epoch or sequence"
         } else {
-            let has_idempotency_keys = caller.get_map().active_version >= FormatVersion::V3;
-            return Ok(Self { app, grant: &caller.grant, has_idempotency_keys, batch });
+            return Ok(Self { app, grant: &caller.grant, batch });
         };
         Err(Refusal::new(ResponseError::InvalidRecord, defect))
     }
@@ -162,7 +158,7 @@ impl<'a> InputBatch<'a> {
     fn find_idempotency_key<'b>(&self, record: Record<'b>) -> Result<Cow<'b, [u8]>, Error> {
         let mut headers = (record.list_headers())
             .filter(|(name, _)| name.eq_ignore_ascii_case(IDEMPOTENCY_KEY_HEADER.as_bytes()));
-        let Some((_, value)) = headers.next().filter(|_| self.has_idempotency_keys) else {
+        let Some((_, value)) = headers.next() else {
             return Ok(Cow::default());
         };
         let value = value.unwrap_or_default();

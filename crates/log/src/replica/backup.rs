@@ -90,7 +90,6 @@ impl ReplicaBackup {
             are_followers_current: raft.list_followers().all(|follower| follower.is_caught_up),
             has_peer_seen_marker,
             restore_window: self.restore_window,
-            active_version: lane.map.active_version,
             is_leader_failing: raft
                 .get_leader()
                 .is_some_and(|node| get_health(node).failure_seconds.is_some()),

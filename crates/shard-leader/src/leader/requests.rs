@@ -53,18 +53,7 @@ impl Leader {
             ShardRequest::Append(append) => push_inputs(Command::Append(append))?,
             ShardRequest::KafkaCommand(command) => match *command {
                 part @ KafkaCommand::AppendPart(_) => push_inputs(Command::Kafka(part))?,
-                mut other => {
-                    if let KafkaCommand::FindCoordinator { owner, .. }
-                    | KafkaCommand::LoadGroup { owner, .. } = &mut other
-                    {
-                        owner.take_if(|_| state.active_version < FormatVersion::V3);
-                    }
-                    if let KafkaCommand::UpdateGroup { update, .. } = &mut other
-                        && let Some(generation) = &mut update.generation
-                        && state.active_version < FormatVersion::V4
-                    {
-                        generation.member_apps.clear();
-                    }
+                other => {
                     check_group_growth(&self.isolation, state, &other)?;
                     self.proposals.push_kafka_command(other, requester)
                 }

@@ -7,17 +7,14 @@ use tailfold_client::Client;
 use tailfold_cluster::LocalCluster;
 use tailfold_protocol::{
     Error, GroupId, NodeId, Role,
-    metadata::{Change, ExpectedState, MetadataRequest, MetadataResponse},
     shard::{ShardRequest, ShardResponse},
-    version::FormatVersion,
 };
 
 use super::{
     fixture::{ECHO_MODULE, Fixture},
-    retried_changes::{deploy_echo_module, start_version_3_cluster},
     rewinds::{kill_caught_up_nodes, list_log_nodes},
 };
-use crate::support::{acquire_cluster_permit, wait_until};
+use crate::support::wait_until;
 
 /// Kills log-0 and log-1, and continues the metadata group and `shards` from the stopped log-2.
 /// Returns log-1, whose start gives the other shards a current majority.
@@ -102,108 +99,4 @@ async fn a_lost_pause_and_a_lost_resumption_reach_the_rewound_shards() {
             wait_until(&description, is_expected).await.unwrap();
         }
     }
-}
-
-async fn stop_last_version_3_node(cluster: &mut LocalCluster, client: &Client) {
-    let get_applied_index = async |index| {
-        let status = client.fetch_log_node_status(NodeId::new(Role::Log, index)).await.ok()?;
-        Some(status.lanes.last()?.replicas.first()?.applied_index)
-    };
-    let is_caught_up = async || {
-        let indexes = [0, 1, 2].map(&get_applied_index);
-        let indexes = futures_util::future::join_all(indexes).await;
-        indexes[2].is_some() && indexes.iter().all(|index| *index <= indexes[2])
-    };
-    wait_until("log-2 has the changes", is_caught_up).await.unwrap();
-    cluster.kill_node(NodeId::new(Role::Log, 2)).unwrap();
-}
-
-#[tokio::test]
-async fn a_release_reuses_no_lost_id_before_version_4() {
-    let _permit = acquire_cluster_permit().await;
-    let directory = tempfile::tempdir().unwrap();
-    let (mut cluster, client) = start_version_3_cluster(directory.path()).await.unwrap();
-    deploy_echo_module(&client, 2, Default::default()).await.unwrap();
-    stop_last_version_3_node(&mut cluster, &client).await;
-    deploy_echo_module(&client, 3, Default::default()).await.unwrap();
-
-    let (client, current) = rewind_groups(&mut cluster, &[]).await;
-    let change = Change::Rollback {
-        app: "echo".into(),
-        allows_state_change: false,
-        allowed_changes: Default::default(),
-    };
-    let result =
-        client.with_timeout(Duration::from_secs(2)).apply_change(change.clone(), None).await;
-    let id = result.map(|map| map.applications[0].latest_deployment.0);
-    assert!(
-        matches!(id, Err(Error::Unavailable(_))),
-        "the rollback reused the id of a lost deployment: {id:?}"
-    );
-
-    // This request was checked before the recovery.
-    let state = ExpectedState::from_map(&client.get_cluster_map(), &change);
-    let expected = state.map(|state| ExpectedState { recovered_at: None, ..state });
-    let request =
-        MetadataRequest::Change { change_id: 1, actor: None, change: change.into(), expected };
-    assert!(matches!(client.request_metadata(request).await, Ok(MetadataResponse::ClusterMap(_))));
-
-    cluster.start_node(current, &[]).unwrap();
-    assert_eq!(client.roll_back("echo", None).await.unwrap().id.0, 4);
-    assert_eq!(client.fetch_cluster_map().await.unwrap().active_version, FormatVersion::V3);
-}
-
-#[tokio::test]
-async fn only_the_first_release_after_a_recovery_needs_every_shard_before_version_4() {
-    let _permit = acquire_cluster_permit().await;
-    let directory = tempfile::tempdir().unwrap();
-    let (mut cluster, client) = start_version_3_cluster(directory.path()).await.unwrap();
-    for index in [2, 3] {
-        deploy_echo_module(&client, index, Default::default()).await.unwrap();
-    }
-    stop_last_version_3_node(&mut cluster, &client).await;
-    let (client, _) = rewind_groups(&mut cluster, &[]).await;
-
-    // No shard has a leader. This request stands for a release that has passed the client's check.
-    let change = Change::Rollback {
-        app: "echo".into(),
-        allows_state_change: false,
-        allowed_changes: Default::default(),
-    };
-    let expected = ExpectedState::from_map(&client.get_cluster_map(), &change);
-    let request = MetadataRequest::Change {
-        change_id: 1,
-        actor: None,
-        change: change.clone().into(),
-        expected,
-    };
-    assert!(matches!(client.request_metadata(request).await, Ok(MetadataResponse::Changed(_))));
-    client.fetch_cluster_map().await.unwrap();
-    let map = client.apply_change(change, None).await.unwrap();
-    assert_eq!(map.applications[0].latest_deployment.0, 5);
-}
-
-/// A known issue: version 3 has no report with which a shard returns a pause.
-#[tokio::test]
-#[should_panic(expected = "the shards disagree on the pause")]
-async fn a_lost_pause_reaches_the_rewound_shards_before_version_4() {
-    let _permit = acquire_cluster_permit().await;
-    let directory = tempfile::tempdir().unwrap();
-    let (mut cluster, client) = start_version_3_cluster(directory.path()).await.unwrap();
-    stop_last_version_3_node(&mut cluster, &client).await;
-    client.pause_workloads("echo", None, None).await.unwrap();
-
-    let (client, current) = rewind_groups(&mut cluster, &[GroupId(0)]).await;
-    cluster.start_node(current, &[]).unwrap();
-    // Each shard installs the deployment after the directives that precede it.
-    deploy_echo_module(&client, 2, Default::default()).await.unwrap();
-    let app = client.find_application("echo").await.unwrap();
-    let is_paused = async |shard| match client
-        .request_shard(GroupId(shard), ShardRequest::DescribeApplication { app })
-        .await
-    {
-        Ok(ShardResponse::Application(status)) => status.is_paused,
-        other => panic!("{other:?}"),
-    };
-    assert_eq!(is_paused(0).await, is_paused(1).await, "the shards disagree on the pause");
 }

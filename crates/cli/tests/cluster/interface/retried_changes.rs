@@ -2,7 +2,6 @@
 
 use std::{
     future::poll_fn,
-    path::Path,
     pin::pin,
     task::{Context, Poll},
     time::Duration,
@@ -12,20 +11,17 @@ use futures_util::{FutureExt, future::LocalBoxFuture};
 use serde_json::json;
 use tailfold_audit::Auditor;
 use tailfold_client::{Client, CopyOptions, RedriveSummary};
-use tailfold_cluster::{LocalCluster, LocalOptions};
 use tailfold_deploy::{DeployOptions, DeployReport, deploy_source};
 use tailfold_protocol::{
-    DeploymentId, GroupId, NodeId, Role,
+    DeploymentId, GroupId,
     deployment::Deployment,
     metadata::{Change, ExpectedState, MetadataRequest, MetadataResponse},
     pause::{Directive, DirectiveAction, Incident},
     release::Canary,
-    version::FormatVersion,
 };
 use tailfold_runtime::{Runtime, RuntimeConfig};
 
 use super::fixture::{ECHO_MODULE, Fixture, Reply};
-use crate::support::{BINARY, acquire_cluster_permit};
 
 impl Fixture {
     /// Sends every request with the same idempotency key.
@@ -301,62 +297,6 @@ async fn a_gateway_refuses_a_delayed_request_that_was_overtaken() {
     let fixture = Fixture::start().await;
     check_delayed_requests(&Client::connect(fixture.cluster.get_client_config()).await.unwrap())
         .await;
-}
-
-pub async fn start_version_3_cluster(directory: &Path) -> anyhow::Result<(LocalCluster, Client)> {
-    let mut options = LocalOptions::new(BINARY);
-    (options.settings.shard_count, options.settings.format_version) = (2, FormatVersion::V3);
-    let mut cluster = LocalCluster::open(directory, options)?;
-    // The activation waits for the gateway.
-    for role in [Role::Log, Role::Agent] {
-        (0..3).try_for_each(|index| cluster.start_node(NodeId::new(role, index), &[]))?;
-    }
-    cluster.wait_until_ready()?;
-    let client = Client::connect(cluster.get_client_config()).await?;
-    deploy_echo_module(&client, 1, DeployOptions::default()).await.unwrap();
-    Ok((cluster, client))
-}
-
-#[tokio::test]
-async fn changes_are_safe_to_repeat_before_version_4() -> anyhow::Result<()> {
-    let _permit = acquire_cluster_permit().await;
-    let directory = tempfile::tempdir()?;
-    let (_cluster, client) = start_version_3_cluster(directory.path()).await?;
-    check_overtaken_dry_runs(&client).await;
-
-    let retrying_client = client.with_idempotency_key(b"k1");
-    for index in [5, 6] {
-        assert_eq!(retrying_client.roll_back("echo", None).await?.id, DeploymentId(5));
-        deploy_echo_module(&client, index, DeployOptions::default()).await.unwrap();
-    }
-    check_delayed_requests(&client).await;
-    client.pause_workloads("echo", Some("a"), None).await?;
-    let append = format!("append echo a --data x --cluster {}", directory.path().display());
-    crate::support::run_json_command(&append).await?;
-    for _ in 0..2 {
-        retrying_client.skip_inputs("echo", Some("a"), None).await?;
-    }
-    assert_eq!(client.fetch_cluster_map().await?.active_version, FormatVersion::V3);
-    Ok(())
-}
-
-#[tokio::test]
-async fn a_delayed_skip_ends_no_later_pause_before_version_4() {
-    let _permit = acquire_cluster_permit().await;
-    let directory = tempfile::tempdir().unwrap();
-    let (_cluster, client) = start_version_3_cluster(directory.path()).await.unwrap();
-    client.pause_workloads("echo", Some("a"), None).await.unwrap();
-    let append = format!("append echo a --data x --cluster {}", directory.path().display());
-    crate::support::run_json_command(&append).await.unwrap();
-    let mut skip = pin!(client.skip_inputs("echo", Some("a"), Some("admin".into())));
-    assert!(skip.as_mut().now_or_never().is_none());
-    client.pause_workloads("echo", Some("a"), None).await.unwrap();
-    tokio::time::sleep(Duration::from_millis(1100)).await;
-    // On a busy machine, the first poll can already send the skip, which then precedes the pause.
-    let result = skip.await;
-    let app = client.find_application("echo").await.unwrap();
-    let pause = client.describe_workload(app, "a").await.unwrap().unwrap().pause;
-    assert!(pause.is_some(), "the delayed skip ended a later pause: {result:?}");
 }
 
 #[tokio::test]
