@@ -1,32 +1,48 @@
 //! A fixed set of simulation seeds. `tailfold-sim` runs larger ranges.
 
-use tailfold_sim::{Variant, run_old_disk_scenario, run_seed, run_variant};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    ops::Range,
+};
+
+use rayon::prelude::*;
+use tailfold_sim::{RunSummary, Variant, run_old_disk_scenario, run_variant};
+
+/// The number of seeds that a test adds at a time until a rare event has occurred.
+const FURTHER_SEED_COUNT: u64 = 10;
+
+/// Runs `seeds` on all cores, requires each to pass, and returns their summaries in order.
+fn run_seeds(seeds: Range<u64>, variant: Variant) -> Vec<RunSummary> {
+    let run_seed = |seed| {
+        run_variant(seed, variant).unwrap_or_else(|violation| {
+            let name = clap::ValueEnum::to_possible_value(&variant).unwrap();
+            let options = format!("--variant {} --first-seed {seed} --log info", name.get_name());
+            panic!("{violation}\nreplay with: cargo run -p tailfold-sim -- {options}")
+        })
+    };
+    Vec::from_iter(seeds).into_par_iter().with_max_len(1).map(run_seed).collect()
+}
+
+/// Runs `seeds` again, each on a new thread, which has no state from any earlier run.
+fn repeat_seeds(seeds: Range<u64>, variant: Variant) -> Vec<RunSummary> {
+    let repeat_seed =
+        |seed| std::thread::spawn(move || run_variant(seed, variant)).join().unwrap().unwrap();
+    Vec::from_iter(seeds).into_par_iter().with_max_len(1).map(repeat_seed).collect()
+}
 
 #[test]
 fn keeps_every_promise_under_random_faults() {
-    for seed in 0..200 {
-        if let Err(violation) = run_seed(seed) {
-            panic!(
-                "{violation}\nreplay with: cargo run -p tailfold-sim -- --first-seed {seed} --log info"
-            );
-        }
-    }
+    run_seeds(0..200, Variant::Plain);
 }
 
 #[test]
 fn keeps_every_promise_through_an_upgrade_under_random_faults() {
-    for seed in 0..40 {
-        assert_eq!(run_variant(seed, Variant::Upgrade).err(), None, "seed={seed}");
-    }
+    run_seeds(0..40, Variant::Upgrade);
 }
 
 #[test]
 fn restores_the_backup_under_random_faults() {
-    let run_seed = |seed| {
-        run_variant(seed, Variant::Restore)
-            .unwrap_or_else(|violation| panic!("seed={seed}: {violation}"))
-    };
-    let summaries: Vec<_> = (0..40).map(run_seed).collect();
+    let summaries = run_seeds(0..40, Variant::Restore);
     assert!(summaries.iter().all(|summary| summary.counts["backup states restored"] > 0));
     for event in [
         "interrupted restores of a node",
@@ -43,30 +59,22 @@ fn restores_the_backup_under_random_faults() {
 
 #[test]
 fn loses_no_value_through_releases_under_random_faults() {
-    let count_pauses = |seed| match run_variant(seed, Variant::Releases) {
-        Ok(summary) => summary.counts.get("pause by state_change").copied().unwrap_or_default(),
-        Err(violation) => panic!("seed={seed}: {violation}"),
-    };
-    assert!((0..60).map(count_pauses).sum::<u64>() >= 10);
+    let summaries = run_seeds(0..60, Variant::Releases);
+    let pause_counts = summaries.iter().filter_map(|run| run.counts.get("pause by state_change"));
+    assert!(pause_counts.sum::<u64>() >= 10);
 }
 
 #[test]
 fn a_seed_reproduces_its_run_exactly() {
-    let run_seeds = || (1_000..1_030).map(run_seed).collect::<Vec<_>>();
-    let (first, second) = (run_seeds(), std::thread::spawn(run_seeds).join().unwrap());
-    assert_eq!(first, second);
-    let hashes: std::collections::BTreeSet<_> =
-        first.iter().flatten().map(|run| run.trace_hash).collect();
+    let first = run_seeds(1_000..1_030, Variant::Plain);
+    assert_eq!(first, repeat_seeds(1_000..1_030, Variant::Plain));
+    let hashes: BTreeSet<_> = first.iter().map(|run| run.trace_hash).collect();
     assert_eq!(hashes.len(), first.len());
 }
 
 #[test]
 fn serves_kafka_clients_under_random_faults_and_reproduces_each_run() {
-    let run_seeds = |count| (0..count).map(|seed| run_variant(seed, Variant::Kafka)).collect();
-    let mut runs: Vec<_> = run_seeds(40);
-    for (seed, run) in runs.iter().enumerate() {
-        assert_eq!(run.as_ref().err(), None, "seed={seed}");
-    }
+    let mut runs = run_seeds(0..40, Variant::Kafka);
     for name in [
         "Kafka consumed records",
         "Kafka long batches",
@@ -77,22 +85,18 @@ fn serves_kafka_clients_under_random_faults_and_reproduces_each_run() {
         "Kafka produce errors OutOfOrderSequenceNumber",
     ] {
         // Only a few percent of the seeds have an offset out of range, and each commit moves them.
-        while !runs.iter().flatten().any(|run| run.counts.contains_key(name)) {
+        while !runs.iter().any(|run| run.counts.contains_key(name)) {
             let seed = runs.len() as u64;
             assert!(seed < 400, "name={name}");
-            let run = run_variant(seed, Variant::Kafka);
-            assert_eq!(run.as_ref().err(), None, "seed={seed}");
-            runs.push(run);
+            runs.extend(run_seeds(seed..seed + FURTHER_SEED_COUNT, Variant::Kafka));
         }
     }
-    assert_eq!(std::thread::spawn(move || run_seeds(8)).join().unwrap(), runs[..8]);
+    assert_eq!(repeat_seeds(0..8, Variant::Kafka), runs[..8]);
 }
 
 #[test]
 fn contains_each_kind_of_runaway_application() {
-    for seed in 0..10 {
-        assert_eq!(run_variant(seed, Variant::Runaway).err(), None, "seed={seed}");
-    }
+    run_seeds(0..10, Variant::Runaway);
 }
 
 #[test]
@@ -104,24 +108,17 @@ fn an_old_disk_and_a_lagging_replica_form_no_majority() {
 
 #[test]
 fn conserves_transfers_and_orders_timers_under_random_faults() {
-    let mut counts = std::collections::BTreeMap::<_, u64>::new();
-    let runs = (0..60).map(|seed| (seed, Variant::Transfers));
-    let runs = runs.chain((70..90).map(|seed| (seed, Variant::UpgradedTransfers)));
-    let restored_seeds = 60..70;
-    let add_counts = |counts: &mut std::collections::BTreeMap<_, u64>, seed, variant| {
-        let summary = run_variant(seed, variant)
-            .unwrap_or_else(|violation| panic!("seed={seed}: {violation}"));
-        summary
-            .counts
-            .into_iter()
-            .for_each(|(name, count)| *counts.entry(name).or_default() += count);
+    let add_counts = |counts: &mut BTreeMap<_, u64>, seeds, variant| {
+        for (name, count) in run_seeds(seeds, variant).into_iter().flat_map(|run| run.counts) {
+            *counts.entry(name).or_default() += count;
+        }
     };
-    for (seed, variant) in runs.chain(restored_seeds.map(|seed| (seed, Variant::RestoredTransfers)))
-    {
-        add_counts(&mut counts, seed, variant);
-    }
+    let mut counts = BTreeMap::new();
+    add_counts(&mut counts, 0..60, Variant::Transfers);
+    add_counts(&mut counts, 60..70, Variant::RestoredTransfers);
+    add_counts(&mut counts, 70..90, Variant::UpgradedTransfers);
     // Only a few percent of the seeds skip a timer or divide a series, and each commit moves them.
-    let mut further_seeds = 90..400;
+    let mut further_seeds = (90..400).step_by(FURTHER_SEED_COUNT as usize);
     for (name, min_count) in [
         ("delivered messages", 1000),
         ("fired timers", 1000),
@@ -134,7 +131,7 @@ fn conserves_transfers_and_orders_timers_under_random_faults() {
         while counts[name] <= min_count {
             let seed = further_seeds.next().filter(|_| min_count == 0);
             let seed = seed.unwrap_or_else(|| panic!("{name}: {}", counts[name]));
-            add_counts(&mut counts, seed, Variant::Transfers);
+            add_counts(&mut counts, seed..seed + FURTHER_SEED_COUNT, Variant::Transfers);
         }
     }
 }
@@ -151,11 +148,10 @@ fn finds_results_that_depend_on_lag_under_the_rules_of_version_2() {
 
 #[test]
 fn credits_every_capture_once_despite_rejections_and_restores() {
-    let runs = (0..30).map(|seed| (seed, Variant::Payments));
+    let mut summaries = run_seeds(0..30, Variant::Payments);
+    summaries.extend(run_seeds(30..38, Variant::RestoredPayments));
     let mut totals = [0; 4];
-    for (seed, variant) in runs.chain((30..38).map(|seed| (seed, Variant::RestoredPayments))) {
-        let summary = run_variant(seed, variant)
-            .unwrap_or_else(|violation| panic!("seed={seed}: {violation}"));
+    for summary in summaries {
         for (total, name) in totals.iter_mut().zip(["captured", "expired", "redriven", "resent"]) {
             *total += summary.counts[&format!("payments {name}")];
         }
