@@ -29,7 +29,7 @@ done
 
 [[ -n "${TAILFOLD_BINARY:-}" ]] || cargo build --locked --quiet
 export TAILFOLD_BINARY=${TAILFOLD_BINARY:-$prefix/../debug/tailfold}
-unshare --net --mount-proc --pid --fork --kill-child python3 scripts/test-helm-chart.py
+scripts/isolate unshare --net --mount-proc --pid --fork --kill-child python3 scripts/test-helm-chart.py
 
 python3 - <<'PYTHON'
 import json, promql_parser, yaml

@@ -6,12 +6,18 @@ import os
 import shutil
 import subprocess
 import sys
+import time
+from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass
 from pathlib import Path
 
 ROOT = Path(__file__).resolve().parents[1]
 TARGET_DIRECTORY = Path(os.environ.get("CARGO_TARGET_DIR", ROOT / "target")).resolve()
-WORKSPACE = TARGET_DIRECTORY / "planted-bugs"
+WORKSPACE = TARGET_DIRECTORY / "planted-bugs/workspace"
+# Cargo locks a build directory, so the main one would block the other checks.
+BUILD_DIRECTORY = TARGET_DIRECTORY / "planted-bugs/build"
+# A model check already uses all cores, except at its start.
+CONCURRENT_TEST_COUNT = 4
 
 CLEAN_STOP_MODEL = "checks::holds_for_a_clean_stop"
 RECOVERY_MODEL = "checks::holds_for_a_recovery_and_a_return_to_an_earlier_host"
@@ -193,7 +199,7 @@ def create_workspace(bugs: list[Bug]) -> None:
 def build_tests() -> dict[str, str]:
     """Returns the test executable of each bug."""
     command = "cargo test --offline --workspace --test protocol --no-run --message-format json"
-    environment = os.environ | {"CARGO_TARGET_DIR": str(TARGET_DIRECTORY)}
+    environment = os.environ | {"CARGO_TARGET_DIR": str(BUILD_DIRECTORY)}
     result = subprocess.run(
         command.split(), cwd=WORKSPACE, env=environment, capture_output=True, text=True, check=False
     )
@@ -206,16 +212,22 @@ def build_tests() -> dict[str, str]:
     return {Path(item["manifest_path"]).parent.name: item["executable"] for item in artifacts}
 
 
+def run_test(bug: Bug, executable: str) -> bool:
+    """Returns whether the bug's test fails."""
+    command, start_time = [executable, "--exact", bug.test], time.monotonic()
+    output = subprocess.run(command, capture_output=True, text=True, check=False).stdout
+    is_caught = f"test {bug.test} ... FAILED" in output
+    verdict, elapsed_s = "caught" if is_caught else "MISSED", time.monotonic() - start_time
+    print(f"{bug.name}: {verdict} by {bug.test} in {elapsed_s:.1f} s\n", end="", flush=True)
+    return is_caught
+
+
 def main() -> None:
     create_workspace(BUGS)
-    executables, missed_bugs = build_tests(), []
-    for bug in BUGS:
-        command = [executables[bug.name], "--exact", bug.test]
-        output = subprocess.run(command, capture_output=True, text=True, check=False).stdout
-        is_caught = f"test {bug.test} ... FAILED" in output
-        print(f"{bug.name}: {'caught' if is_caught else 'MISSED'} by {bug.test}", flush=True)
-        if not is_caught:
-            missed_bugs.append(bug.name)
+    executables = build_tests()
+    with ThreadPoolExecutor(CONCURRENT_TEST_COUNT) as pool:
+        verdicts = pool.map(lambda bug: run_test(bug, executables[bug.name]), BUGS)
+    missed_bugs = [bug.name for bug, is_caught in zip(BUGS, verdicts, strict=True) if not is_caught]
     if missed_bugs:
         sys.exit(f"no test failed for: {', '.join(missed_bugs)}")
 

@@ -14,4 +14,4 @@ export CHROMIUM TAILFOLD_BINARY SCREENSHOT_DIRECTORY="$target_directory/console-
 
 cd crates/gateway/console-test
 npm ci --silent --no-audit --no-fund
-node --test --test-concurrency 1 --test-reporter spec ./*.test.js
+../../../scripts/isolate node --test --test-concurrency 1 --test-reporter spec ./*.test.js

@@ -35,4 +35,7 @@ fi
 export CLASSPATH="$tools/classes:$jars/*"
 javac -XDignore.symbol.file -d "$tools/classes" "$tests/Driver.java"
 
-"$tools/bin/pytest" --quiet -p no:cacheprovider "$tests" "$@"
+# Each worker runs its own cluster and clients.
+worker_count=$(($(nproc) / 8))
+scripts/isolate "$tools/bin/pytest" --quiet --durations 0 -p no:cacheprovider \
+    --numprocesses "$worker_count" --dist worksteal "$tests" "$@"

@@ -23,11 +23,9 @@ python3 -m venv "$tools"
 "$tools/bin/pip" install --quiet --disable-pip-version-check \
     --constraint clients/kafka/tests/requirements.txt confluent-kafka
 
-export TAILFOLD_RELEASED_BINARY=${TAILFOLD_RELEASED_BINARY:-$target_directory/releases/tailfold-7bec3d1}
-[[ -x $TAILFOLD_RELEASED_BINARY ]] || scripts/test-upgrade.sh
 [[ -n "${TAILFOLD_BINARY:-}" ]] || cargo build --locked --quiet
 export TAILFOLD_BINARY=${TAILFOLD_BINARY:-$target_directory/debug/tailfold}
 WASM_RUST_PREFIX=$(scripts/build-guests.sh --print-toolchain)
 export WASM_RUST_PREFIX PYTHONPATH=$PWD/clients/python/src PYTHONDONTWRITEBYTECODE=1
 
-"$tools/bin/python" tests/known-issues/run.py "$@"
+scripts/isolate "$tools/bin/python" tests/known-issues/run.py "$@"

@@ -10,6 +10,7 @@ fi
 TAILFOLD_BINARY=$(realpath "${TAILFOLD_BINARY:-${CARGO_TARGET_DIR:-target}/debug/tailfold}")
 export TAILFOLD_BINARY PYTHONDONTWRITEBYTECODE=1 PIP_DISABLE_PIP_VERSION_CHECK=1
 source_directory=$PWD/clients/python
+isolate=$PWD/scripts/isolate
 work_directory=$(mktemp -d)
 trap 'rm -rf "$work_directory"' EXIT
 
@@ -17,4 +18,4 @@ cd "$work_directory"
 python3 -m venv venv
 venv/bin/pip wheel --quiet --wheel-dir dist "$source_directory"
 venv/bin/pip install --quiet pytest==9.2.0 dist/tailfold-*.whl
-venv/bin/pytest --quiet -p no:cacheprovider --basetemp pytest "$source_directory/tests"
+"$isolate" venv/bin/pytest --quiet --durations 0 -p no:cacheprovider "$source_directory/tests"

@@ -11,8 +11,11 @@ commands=$(awk '
     is_in_block && /^# / { printf " | grep --fixed-strings \047%s\047", substr($0, 3); next }
     is_in_block { printf "\n%s", $0 }
 ' docs/tutorial.md)
+unset CARGO_TARGET_DIR TAILFOLD_CLUSTER
+
+# The commands run without a network, so this downloads the dependencies of a new project.
 directory=$(mktemp --directory)
 trap 'rm -r "$directory"' EXIT
-cd "$directory"
-unset CARGO_TARGET_DIR TAILFOLD_CLUSTER
-timeout 10m bash -euxo pipefail -c "trap 'kill \$(jobs -p) 2>/dev/null || true; wait' EXIT ${commands:?}"
+tailfold new "$directory/accounts" >/dev/null
+cargo fetch --quiet --manifest-path "$directory/accounts/Cargo.toml"
+CARGO_NET_OFFLINE=true scripts/isolate timeout 10m bash -euxo pipefail -c "cd \$TMPDIR ${commands:?}"

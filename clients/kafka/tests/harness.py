@@ -21,6 +21,9 @@ IDEMPOTENT_LIBRARIES = ["java", "kafka-python"]
 JAVA_COMMAND = ["java", "-XX:+UseSerialGC", "-XX:TieredStopAtLevel=1", "Driver"]
 KEY_COUNT = 16
 TIMEOUT_S = 150
+WORKER_INDEX = int(os.environ.get("PYTEST_XDIST_WORKER", "gw0").removeprefix("gw"))
+# scripts/isolate provides the network, so only the other workers compete for ports.
+BASE_PORT = 7400 + 100 * WORKER_INDEX
 
 
 def wait_until(condition: Callable[[], object]) -> None:
@@ -124,8 +127,7 @@ class Cluster:
         self.directory, self.processes = directory, processes
         size = ["--gateways=2", "--agents=2", "--shards=6", "--lanes=1"]
         command = [os.environ["TAILFOLD_BINARY"], "dev", "--data-dir", directory, *size]
-        if "TAILFOLD_BASE_PORT" in os.environ:
-            command += ["--base-port", os.environ["TAILFOLD_BASE_PORT"]]
+        command += ["--base-port", str(BASE_PORT)]
         self.nodes = {}
         # The nodes exit shortly after `dev`, and the next cluster needs their ports.
         processes.callback(wait_until, lambda: not any(map(self.is_listening, self.nodes)))

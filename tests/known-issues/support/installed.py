@@ -20,12 +20,6 @@ from typing import Any
 
 from support.harness import BASE_PORT, BINARY, PROBE, poll_until, require
 
-RELEASED_BINARY = Path(
-    os.environ.get("TAILFOLD_RELEASED_BINARY", "target/releases/tailfold-7bec3d1")
-).resolve()
-FIRST_BINARY = Path(
-    os.environ.get("TAILFOLD_FIRST_BINARY", "target/releases/tailfold-eaa3e7c")
-).resolve()
 Receipt = tuple[str, int, bytes]  # (key, offset, payload) of an acknowledged input
 
 
@@ -212,10 +206,7 @@ class InstalledCluster:
         return [problem["cause"] for problem in self.get_status()["problems"]]
 
     def are_nodes_healthy(self) -> bool:
-        options = (
-            [] if self.binary == FIRST_BINARY else ["--nodes-only"]
-        )  # Release 0.1 lacks the option.
-        return self.run_command("status", "--check", *options).returncode == 0
+        return self.run_command("status", "--check", "--nodes-only").returncode == 0
 
     def is_ready(self, node_id: str) -> bool:
         """Return whether /readyz succeeds. Needs metrics_port_offset."""
