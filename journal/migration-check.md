@@ -83,7 +83,7 @@ Two exceptions remain, because their cases are too common to declare, and declar
 
 | Question | Options | Chosen |
 |---|---|---|
-| Who may drop a field with its default? | Every deployment, as before; only a return to an earlier module | The return. A deployment has a dry run that prints the path, and a rollback happens in a hurry. `Deployment::has_earlier_module` records it, because a workload that paused at a rollback bypasses that rollback, and the next deployment of the same module withdraws nothing |
+| Who may drop a field with its default? | Every deployment, as before; only a return to an earlier module | The return, and any deployment for a field that starts as zero and still is. A deployment has a dry run that prints the path, and a rollback happens in a hurry. `Deployment::has_earlier_module` records it, because a workload that paused at a rollback bypasses that rollback, and the next deployment of the same module withdraws nothing |
 | What is a default inside a map's entry? | Whatever the running module restores; only zero or empty | Zero or empty. A recomputed entry of a nested map is restored too, and was one of the known losses. The price: a new `"status":"Active"` in each entry needs a declaration in its rollback |
 | Who says that an array is a set? | Either module; only the old one | The old one. The new one also says so for a list that it turns into a set |
 | Is an `IndexSet` ordered? | Probe with reversed elements; state the limit | The limit. A hash set of two elements keeps a given order in half of its seeds, so telling them apart needs the 32 imports again |
@@ -91,7 +91,10 @@ Two exceptions remain, because their cases are too common to declare, and declar
 | One namespace for the export and the answer? | Yes; a prefix for the answer | Both: a plain path covers the two, and `query:` only the answer. A `query` that emits a bare number has the path `""`, which would otherwise declare the whole export |
 | Does a rollback inherit the withdrawn deployment's paths? | | No. They were declared for the other direction |
 
-**Wrong guesses.** The set probe first compared the number of elements. Thinking through a failure of the property test showed that the
+**Wrong guesses.** At first no forward deployment could remove any field. That refused the canary of a module that drops a field which
+most merchants never use, and the only way out, declaring the path, also dropped it for those who do.
+
+The set probe first compared the number of elements. Thinking through a failure of the property test showed that the
 probe can make an inner list equal to its neighbor, which an enclosing set then drops, so it now counts arrays too. Trying both pairings
 of a reordered array at each level would take exponential time. The comparison instead stops at such an array, and continues once the
 probe of its level has decided.

@@ -72,9 +72,8 @@ impl<M: Modules> Check<'_, M> {
         check: LossCheck,
         loss: &mut StateLoss,
     ) -> Result<(), RuntimeError> {
-        let deployment = self.deployment;
         let is_strict = check == LossCheck::RunWithAnswers;
-        let declared = deployment.allowed_changes.list_query_paths();
+        let declared = self.deployment.allowed_changes.list_query_paths();
         let declarations = Declarations::new(&declared);
         let Some(before) = self.modules.read_view(instance, View::Query)? else { return Ok(()) };
         let repeats_export = before == exports.before;
@@ -109,9 +108,7 @@ impl<M: Modules> Check<'_, M> {
             Difference::Values(mut changes) => {
                 let initial =
                     InitialValue::parse(&self.read_initial_view(Side::Source, View::Query)?);
-                if deployment.returns_to_earlier_module() {
-                    self.remove_initial_fields(View::Query, initial.as_ref(), &mut changes)?;
-                }
+                self.remove_initial_fields(View::Query, initial.as_ref(), &mut changes)?;
                 changes
                     .iter()
                     .for_each(|change| loss.add_change(View::Query, change, initial.as_ref()));

@@ -5,7 +5,7 @@
 //! needs evidence from the source:
 //!
 //! - A set may have another order: see [`super::sets`].
-//! - A return to an earlier module may remove a field that has its default.
+//! - A field that has its default may be removed, in most cases only by a return to an earlier module.
 //!
 //! [`super::answers`] then looks for values that the export omits. See journal/migration-check.md.
 
@@ -118,8 +118,8 @@ impl<M: Modules> Check<'_, M> {
         }
         let initial = self.read_initial_view(Side::Source, View::Export)?;
         let initial = InitialValue::parse(&initial);
+        self.remove_initial_fields(View::Export, initial.as_ref(), &mut changes)?;
         if self.deployment.returns_to_earlier_module() {
-            self.remove_initial_fields(View::Export, initial.as_ref(), &mut changes)?;
             self.remove_restored_zeros(exports, &mut changes)?;
         }
         changes.iter().for_each(|change| loss.add_change(View::Export, change, initial.as_ref()));
@@ -159,20 +159,29 @@ impl<M: Modules> Check<'_, M> {
     }
 
     /// Removes the absent fields that the target's initial state lacks, and that no input has changed: they
-    /// have their value in the source's `initial` state, or after its import of the target's.
+    /// have their value in the source's `initial` state, or after its import of the target's. Only a
+    /// return to an earlier module may remove one that is not zero.
     pub(super) fn remove_initial_fields(
         &mut self,
         view: View,
         initial: Option<&InitialValue>,
         changes: &mut Vec<Change<'_>>,
     ) -> Result<(), RuntimeError> {
+        let is_return = self.deployment.returns_to_earlier_module();
+        let is_candidate = |change: &Change<'_>| {
+            is_plain_removal(change)
+                && (is_return || is_zero_value(change.before, change.path.depth))
+        };
+        if !changes.iter().any(is_candidate) {
+            return Ok(());
+        }
         let target_state = self.read_initial_view(Side::Target, View::Export)?;
         let imported = InitialValue::parse(&self.read_imported_view(&target_state, view)?);
         let target_initial = InitialValue::parse(&self.read_initial_view(Side::Target, view)?);
         let Some(target_initial) = target_initial else { return Ok(()) };
         changes.retain(|change| {
             let segments = change.path.list_segments();
-            let is_removed_field = is_plain_removal(change)
+            let is_removed_field = is_candidate(change)
                 && segments.split_last().is_some_and(|(name, parent)| {
                     let object = target_initial.find_value(parent);
                     object

@@ -409,7 +409,9 @@ impl Case {
             Type::Enum(_) => false,
             _ => is_default || (is_zero(member) && self.import == Import::Recomputes),
         };
-        self.is_rollback && !new.contains_key(name) && is_restored
+        let is_unused =
+            matches!(old_type.remove_options(), Type::Struct(_)) && is_default && is_zero(member);
+        !new.contains_key(name) && (is_unused || (self.is_rollback && is_restored))
     }
 
     fn is_migration_harmless(&self, after: &Value, paths: &[String]) -> bool {

@@ -156,7 +156,7 @@ fn a_changed_value_needs_a_declaration_although_the_source_computes_it_again() {
 }
 
 #[test]
-fn only_a_rollback_removes_a_field_that_has_its_default() {
+fn a_removed_field_needs_a_declaration_unless_it_has_its_default() {
     let initials = [
         r#"{"a":0,"limit":500,"fee":0,"ids":{},"rates":{"x":1}}"#,
         r#"{"a":0,"ids":{},"rates":{"x":1}}"#,
@@ -168,7 +168,8 @@ fn only_a_rollback_removes_a_field_that_has_its_default() {
         // The source's import fills the field with another default.
         (r#"{"a":1,"limit":7}"#, r#"{"limit":7}"#, r#"{"a":1}"#, ["/limit", "none"]),
         (r#"{"a":1,"limit":500}"#, "{}", r#"{"a":1,"cap":0}"#, ["/limit", "/limit"]),
-        (r#"{"a":1,"fee":0}"#, "{}", r#"{"a":1,"legacy":0}"#, ["/fee", "none"]),
+        (r#"{"a":1,"fee":0}"#, "{}", r#"{"a":1,"legacy":0}"#, ["none", "none"]),
+        (r#"{"a":1,"fee":3}"#, "{}", r#"{"a":1}"#, ["/fee", "/fee"]),
         (r#"{"rates":{"x":1}}"#, "{}", r#"{"rates":{}}"#, ["/rates/x", "/rates/x"]),
         (entries, entries, r#"{"ids":{"k":{"a":1}}}"#, ["/ids/*/b", "none"]),
         (r#"{"ids":{"k":0}}"#, r#"{"ids":{}}"#, r#"{"ids":{}}"#, ["/ids/*", "/ids/*"]),
