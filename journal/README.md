@@ -64,6 +64,7 @@ The figures are those of their time. `bugs/` has one file for each investigated 
 ## Releases and faults
 
 - [The check of each migration](migration-check.md)
+- [Periods that start or end at a time](period-bounds.md)
 - [The dry run before each deployment](deploy-dry-run.md)
 - [Pauses, withdrawals and faults](pauses.md)
 - [Rejections that no producer receives](rejected-messages.md)

@@ -2,17 +2,19 @@
 
 use tailfold_client::Client;
 use tailfold_protocol::{
-    Error, OutputOffset,
+    Error, OutputOffset, Timestamp,
     effect::InputCause,
     records::{InputRecord, OutputRecord},
+    step::Position,
 };
 use tailfold_runtime::{DueTimer, QueryError, check_monitor};
 
 use crate::{
     AuditError, Auditor, CauseReport, ExplainedInput, Explanation, Payload, Period, StatePoint,
-    history::WorkloadHistory,
-    replay::{Replay, Transaction, visit_inputs},
+    period::PeriodHistory,
+    replay::{Replay, Transaction, get_first_input, visit_inputs},
     source::WorkloadSource,
+    span::Span,
     state_diff::{Value, list_changes, measure_change, parse_state},
 };
 
@@ -67,6 +69,7 @@ impl Explainer {
     ) -> Result<(), AuditError> {
         let (mut timers, mut omitted_timer_count, mut migrations) = (Vec::new(), 0, Vec::new());
         let names_timer = matches!(CauseReport::from_input(input), Some(CauseReport::Timer { .. }));
+        let follows_earlier_timers = self.replay.workload.get_position().timer_count > 0;
         let mut explained = loop {
             let output_offset = self.replay.workload.get_position().output_tail;
             migrations.extend(self.replay.run_migrations(input)?);
@@ -87,13 +90,17 @@ impl Explainer {
             }
         };
         self.replay.check_outputs(input.offset, committed)?;
-        // An input that only advanced the time stands for the last timer that it fired.
+        // An input that only advanced the time stands for the last timer that it fired, which can precede the period.
         if explained.is_cancelled
             && explained.migrations.is_empty()
             && explained.outputs.is_empty()
             && omitted_timer_count == 0
         {
-            explained = timers.pop().unwrap_or(explained);
+            match timers.pop() {
+                Some(timer) => explained = timer,
+                None if follows_earlier_timers => return Ok(()),
+                None => {}
+            }
         }
         let restored_time = input.cause.find_restored_time();
         self.inputs.push(ExplainedInput {
@@ -102,6 +109,41 @@ impl Explainer {
             restored_time,
             ..explained
         });
+        Ok(())
+    }
+
+    /// Explains the timers before the input of `span` that are due by `time`, as one entry.
+    fn explain_closing_timers(
+        &mut self,
+        span: &Span,
+        time: Timestamp,
+        committed: &Position,
+    ) -> Result<(), AuditError> {
+        let (input, mut timers, mut omitted_timer_count) =
+            (get_first_input(&span.inputs)?, Vec::new(), 0);
+        // No later explanation can continue with these timers, so they have a size limit of their own.
+        self.examined_bytes = 0;
+        while self.replay.is_timer_due(&input, time, committed) {
+            let output_offset = self.replay.workload.get_position().output_tail;
+            let migrations = self.replay.run_migrations(&input)?;
+            let transaction = self.replay.run_transaction(&input)?;
+            if self.examined_bytes >= MAX_EXAMINED_BYTES {
+                omitted_timer_count += 1;
+                continue;
+            }
+            let explained = self.explain_transaction(&input, &transaction, output_offset)?;
+            let timestamp = explained.handler_time.expect("the transaction is a timer");
+            timers.push(ExplainedInput { migrations, timestamp, ..explained });
+        }
+        self.replay.check_timer_outputs(span)?;
+        if let Some(last) = timers.pop() {
+            self.inputs.push(ExplainedInput {
+                timers,
+                omitted_timer_count,
+                is_closing_timer: true,
+                ..last
+            });
+        }
         Ok(())
     }
 
@@ -148,6 +190,7 @@ impl Explainer {
             restored_time: None,
             timers: Vec::new(),
             omitted_timer_count: 0,
+            is_closing_timer: false,
             is_cancelled: false,
             effects,
             migrations: Vec::new(),
@@ -182,7 +225,7 @@ impl Auditor {
         period: Period,
         input_limit: u32,
     ) -> Result<Explanation, AuditError> {
-        let mut history = match (WorkloadHistory::open(self, source, period).await, period.from) {
+        let mut opened = match (PeriodHistory::open(self, source, period).await, period.from) {
             // The state at `requested` exists, and the input that follows it does not.
             (
                 Err(AuditError::OffsetNotProcessed { first, last, .. }),
@@ -192,9 +235,14 @@ impl Auditor {
             }
             (result, _) => result?,
         };
-        let (from_offset, to_offset) = (history.range.start, history.range.end);
-        history.range.end = to_offset.min(from_offset + u64::from(input_limit));
-        let replay = history.start_replay().await?;
+        let (from_offset, to_offset) = (opened.history.range.start, opened.history.range.end);
+        let page_end = from_offset + u64::from(input_limit);
+        if page_end < to_offset {
+            (opened.history.range.end, opened.to_time) = (page_end, None);
+        }
+        let replay = opened.start_replay().await?;
+        let (history, from_timer_count) =
+            (&opened.history, replay.workload.get_position().timer_count);
         let mut explainer = self.run_job(|| Explainer::new(replay)).await?;
         let mut reader = history.create_reader(history.range.clone(), false);
         while !explainer.is_full()
@@ -209,8 +257,17 @@ impl Auditor {
             };
             explainer = self.run_job(explain_span).await?;
         }
-        explainer.replay.check_committed_position(&history.committed)?;
-        let next_offset = explainer.replay.get_offset();
+        let (next_offset, committed) = (explainer.replay.get_offset(), history.committed);
+        let end_time = opened.to_time.filter(|_| next_offset == to_offset);
+        if end_time.is_some()
+            && let Some((span, time)) = opened.read_closing_span(&explainer.replay).await?
+        {
+            let explain_timers = move || {
+                explainer.explain_closing_timers(&span, time, &committed).map(|()| explainer)
+            };
+            explainer = self.run_job(explain_timers).await?;
+        }
+        explainer.replay.check_committed_position(&committed)?;
         let origins =
             source.client.read_origins(source.app, &source.key, from_offset..next_offset).await?;
         for input in &mut explainer.inputs {
@@ -221,8 +278,10 @@ impl Auditor {
             from_time,
             to_time,
             from_offset,
+            from_timer_count,
             to_offset,
             next_offset,
+            unfired_timer_count: explainer.replay.count_due_timers(end_time),
             inputs: explainer.inputs,
             unfollowed_message_count: 0,
         })

@@ -6,27 +6,39 @@ use std::{
 };
 
 use tailfold_client::Client;
-use tailfold_protocol::{deployment::Boundary, step::Position};
+use tailfold_protocol::{
+    Error, OutputOffset, Timestamp,
+    effect::EncodedCause,
+    pause::Skip,
+    records::{InputBatch, InputRecord},
+    step::Position,
+};
 use tailfold_runtime::{Runtime, Workload};
 
 use crate::{
     AuditError, Auditor, Period, WorkloadVerification,
     export_file::{Frame, FrameReader, FrameWriter},
-    history::WorkloadHistory,
-    replay::{PendingMigration, Replay, create_mismatch},
+    period::PeriodHistory,
+    replay::{PendingMigration, Replay, create_mismatch, get_first_input},
     source::WorkloadSource,
+    span::Span,
 };
 
 fn describe_replay(
     app: String,
     key: String,
     start: Position,
+    [from_time, to_time]: [Option<Timestamp>; 2],
     replay: &mut Replay,
 ) -> WorkloadVerification {
     let end = replay.workload.get_position();
     WorkloadVerification {
         app,
         key,
+        from_time,
+        to_time,
+        fired_timer_count: end.timer_count,
+        unfired_timer_count: replay.count_due_timers(to_time),
         from_offset: start.next_input_offset,
         to_offset: end.next_input_offset,
         output_count: end.output_tail.0 - start.output_tail.0,
@@ -34,6 +46,18 @@ fn describe_replay(
         chain_hash: end.chain_hash,
         state_digest: replay.workload.compute_state_digest(),
     }
+}
+
+/// Returns the frame of the timers that have led from `start` to `end` and precede the input of `span`. That
+/// input follows the period, so the frame has only what selects the timers.
+fn build_closing_frame(span: &Span, start: OutputOffset, end: Position) -> Result<Frame, Error> {
+    let (input, mut mark) = (get_first_input(&span.inputs)?, Vec::new());
+    let restored_time = input.cause.find_restored_time();
+    let cause = restored_time.map(|time| EncodedCause::default().mark_restored(time, &mut mark));
+    let mut inputs = InputBatch::default();
+    inputs.push(&InputRecord { data: &[], cause: cause.unwrap_or_default(), ..input });
+    let outputs = span.select_outputs(start..end.output_tail)?;
+    Ok(Frame::ClosingTimers { span: Span { inputs, outputs, snapshots: Vec::new() }, end })
 }
 
 /// Takes no replay thread, because a slow reader of the export can block the write.
@@ -60,18 +84,26 @@ impl Auditor {
         let admission = self.admit_scan(app_id).await?;
         let source = WorkloadSource::new(client, app_id, key.into(), &admission);
         let start_replay = || async {
-            let history = WorkloadHistory::open(self, &source, period).await?;
-            Ok((history.start_replay().await?, history))
+            let mut opened = PeriodHistory::open(self, &source, period).await?;
+            Ok((opened.start_replay().await?, opened))
         };
-        let (mut replay, history) = source.retry_after_trim(start_replay).await?;
+        let (mut replay, opened) = source.retry_after_trim(start_replay).await?;
+        let (history, times) = (&opened.history, [opened.from_time, opened.to_time]);
         let (snapshot, mut replay) = history
             .auditor
             .run_job(move || Ok((replay.workload.capture_snapshot().encode(), replay)))
             .await?;
 
         let start = snapshot.manifest.position;
-        let is_in_period = |boundary: &&Boundary| history.range.contains(&boundary.input_offset);
-        let boundaries: Vec<_> = history.boundaries.iter().filter(is_in_period).cloned().collect();
+        let boundaries = Vec::from_iter(replay.migrations.iter().map(|next| next.boundary.clone()));
+        let is_in_period = |skip: &&Skip| {
+            let is_passed = skip.offset == start.next_input_offset
+                && skip.timer_index.is_some_and(|index| index < start.timer_count);
+            let is_closing = skip.offset == history.range.end
+                && skip.timer_index.is_some()
+                && opened.to_time.is_some();
+            !is_passed && (history.range.contains(&skip.offset) || is_closing)
+        };
         let mut deployment_ids = vec![snapshot.manifest.running_deployment];
         deployment_ids.extend(boundaries.iter().map(|boundary| boundary.deployment));
         let (app, key) = (app.to_owned(), key.to_owned());
@@ -80,12 +112,8 @@ impl Auditor {
             key: key.clone(),
             snapshot: snapshot.manifest,
             boundaries,
-            skips: history
-                .skips
-                .iter()
-                .filter(|skip| history.range.contains(&skip.offset))
-                .cloned()
-                .collect(),
+            skips: history.skips.iter().filter(is_in_period).cloned().collect(),
+            times,
         }];
         for id in deployment_ids {
             let loaded = history.load_program(id).await?;
@@ -111,13 +139,33 @@ impl Auditor {
                 }
                 result => result?,
             };
+            if start.timer_count > 0
+                && get_first_input(&span.inputs)?.offset == start.next_input_offset
+            {
+                span.outputs = span.select_outputs(start.output_tail..OutputOffset(u64::MAX))?;
+            }
             writer = write_frames(writer, vec![Frame::Span(span)]).await?;
+        }
+        if let Some((span, time)) = opened.read_closing_span(&replay).await? {
+            let committed = history.committed;
+            let fire_timers = move || {
+                let output_start = replay.workload.get_position().output_tail;
+                replay.fire_timers(&get_first_input(&span.inputs)?, time, &committed)?;
+                replay.check_timer_outputs(&span)?;
+                Ok((
+                    build_closing_frame(&span, output_start, replay.workload.get_position())?,
+                    replay,
+                ))
+            };
+            let frame;
+            (frame, replay) = history.auditor.run_job(fire_timers).await?;
+            writer = write_frames(writer, vec![frame]).await?;
         }
         replay.check_committed_position(&history.committed)?;
         let position = replay.workload.get_position();
         let report = history
             .auditor
-            .run_job(move || Ok(describe_replay(app, key, start, &mut replay)))
+            .run_job(move || Ok(describe_replay(app, key, start, times, &mut replay)))
             .await?;
         write_frames(writer, vec![Frame::End { position, state_digest: report.state_digest }])
             .await?;
@@ -132,7 +180,8 @@ pub fn verify_export(
 ) -> Result<WorkloadVerification, AuditError> {
     let create_error = |expected: &str| AuditError::InvalidExport(format!("{expected} is missing"));
     let mut reader = FrameReader::new(reader)?;
-    let Frame::Header { app, key, snapshot, boundaries, skips } = reader.read_frame()? else {
+    let Frame::Header { app, key, snapshot, boundaries, skips, times } = reader.read_frame()?
+    else {
         return Err(create_error("the header"));
     };
     let Position { next_input_offset, output_tail, .. } = snapshot.position;
@@ -163,9 +212,18 @@ pub fn verify_export(
     loop {
         match reader.read_frame()? {
             Frame::Span(span) if span.outputs.is_some() => replay.replay_span(&span)?,
+            Frame::ClosingTimers { span, end } => {
+                let time = times[1].ok_or_else(|| create_error("the time of the period's end"))?;
+                let output_start = replay.workload.get_position().output_tail;
+                replay.fire_timers(&get_first_input(&span.inputs)?, time, &end)?;
+                replay.check_timer_outputs(&span)?;
+                if span.select_outputs(output_start..end.output_tail)? != span.outputs {
+                    return Err(create_mismatch(end.next_input_offset, "an output has no timer"));
+                }
+            }
             Frame::End { position, state_digest } => {
                 replay.check_position(&position, "the end of the file")?;
-                let report = describe_replay(app, key, snapshot.position, &mut replay);
+                let report = describe_replay(app, key, snapshot.position, times, &mut replay);
                 if report.state_digest != state_digest {
                     return Err(create_mismatch(
                         report.to_offset,

@@ -9,7 +9,7 @@ use std::io::{self, Read, Write};
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use tailfold_protocol::{
-    Digest, Error,
+    Digest, Error, Timestamp,
     codec::{decode_stored, encode_oldest_into, encode_stored},
     deployment::{Boundary, Deployment},
     pause::Skip,
@@ -25,7 +25,7 @@ const MAGIC: &[u8; 15] = b"tailfold export";
 const MAX_FRAME_BYTES: usize = u32::MAX as usize;
 const COMPRESSION_LEVEL: i32 = 3;
 
-/// A file has `Header`, `Module`s, `Chunk`s, `Span`s and `End`, in that order.
+/// A file has `Header`, `Module`s, `Chunk`s, `Span`s, at most one `ClosingTimers` and `End`, in that order.
 #[derive(Serialize, Deserialize)]
 pub enum Frame {
     Header {
@@ -38,6 +38,9 @@ pub enum Frame {
         /// The inputs of the period that an operator skipped.
         #[serde(default, with = "tailfold_protocol::version::since_v2")]
         skips: Vec<Skip>,
+        /// The bounds of the period, if they are times.
+        #[serde(default, with = "tailfold_protocol::version::since_v5")]
+        times: [Option<Timestamp>; 2],
     },
     /// One for the snapshot's running deployment, then one for each boundary.
     Module {
@@ -49,6 +52,13 @@ pub enum Frame {
     End {
         position: Position,
         state_digest: Digest,
+    },
+    /// The timers that follow the period's last input and were due by its end.
+    ClosingTimers {
+        /// The next input without its data and its cause, and the timers' outputs.
+        span: Span,
+        /// The position after the timers.
+        end: Position,
     },
 }
 

@@ -20,6 +20,7 @@ mod explain;
 mod export;
 mod export_file;
 mod history;
+mod period;
 mod redrive;
 mod replay;
 mod replay_pool;

@@ -7,7 +7,7 @@ use tailfold_protocol::{
     codec::decode_sequence,
     deployment::{Boundary, MigrationVerdict},
     effect::{Effect, TimerId},
-    records::{InputRecord, OutputBody, OutputRecord},
+    records::{InputBatch, InputRecord, OutputBody, OutputRecord},
     step::{Position, SnapshotManifest, StepOutput},
 };
 use tailfold_runtime::{DueTimer, InputOutcome, Program, Workload};
@@ -46,6 +46,11 @@ pub fn create_mismatch(offset: InputOffset, description: impl Into<String>) -> A
     AuditError::Mismatch { offset, description: description.into() }
 }
 
+pub fn get_first_input(inputs: &InputBatch) -> Result<InputRecord<'_>, Error> {
+    let input = inputs.iter().next().transpose()?;
+    input.ok_or_else(|| Error::NotFound("the input that follows the timers".into()))
+}
+
 /// Calls `visit` with each input of `span` and its committed outputs, until it returns `false`.
 pub fn visit_inputs<'a>(
     span: &'a Span,
@@ -77,7 +82,8 @@ pub fn visit_inputs<'a>(
 
 impl Replay {
     pub fn new(workload: Workload, migrations: VecDeque<PendingMigration>) -> Self {
-        let (snapshot_count, outputs, effects, output_start) = Default::default();
+        let (snapshot_count, outputs, effects) = Default::default();
+        let output_start = workload.get_position().output_tail;
         Self { workload, migrations, snapshot_count, outputs, effects, output_start }
     }
 
@@ -222,6 +228,35 @@ impl Replay {
         (outputs.map(|output| output.body.into()).collect(), effects.map(Into::into).collect())
     }
 
+    /// Returns the number of pending timers with a deadline at or before `time`.
+    pub fn count_due_timers(&self, time: Option<Timestamp>) -> u64 {
+        time.map_or(0, |time| self.workload.get_timers().count_due(time) as u64)
+    }
+
+    /// Returns whether the next transaction is a timer that is due by `time` and precedes `committed`.
+    pub fn is_timer_due(
+        &self,
+        input: &InputRecord<'_>,
+        time: Timestamp,
+        committed: &Position,
+    ) -> bool {
+        self.workload.get_position().get_point() < committed.get_point()
+            && self.workload.find_due_timer(input).is_some_and(|timer| timer.time <= time)
+    }
+
+    /// Compares the outputs of the timers that have fired since the last input with the first outputs of
+    /// `span`, which starts at the next input.
+    pub fn check_timer_outputs(&self, span: &Span) -> Result<(), AuditError> {
+        let fired =
+            span.select_outputs(self.output_start..self.workload.get_position().output_tail)?;
+        let outputs = fired.iter().flat_map(|batch| batch.iter());
+        // A chain check covers the whole input.
+        let outputs =
+            outputs.map(|output| output.map(|output| OutputRecord { chain_check: None, ..output }));
+        let outputs: Vec<_> = outputs.collect::<Result<_, _>>().map_err(Error::from)?;
+        self.check_outputs(self.get_offset(), Some(&outputs))
+    }
+
     /// Runs the timers before `input` that are due by `time` and precede the position `committed`.
     pub fn fire_timers(
         &mut self,
@@ -229,9 +264,7 @@ impl Replay {
         time: Timestamp,
         committed: &Position,
     ) -> Result<(), AuditError> {
-        while self.workload.get_position().get_point() < committed.get_point()
-            && self.workload.find_due_timer(input).is_some_and(|timer| timer.time <= time)
-        {
+        while self.is_timer_due(input, time, committed) {
             self.run_transaction(input)?;
         }
         self.check_committed_position(committed)

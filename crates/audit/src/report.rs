@@ -49,7 +49,7 @@ impl StatePoint {
     }
 }
 
-/// The inputs that lead from the state at `from` to the state at `to`.
+/// The inputs and the timers that lead from the state at `from` to the state at `to`.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Period {
     pub from: StatePoint,
@@ -140,6 +140,9 @@ pub struct StateReport {
     pub digest: Digest,
     /// What the guest's `query` emits. `None` if the module does not export `query`.
     pub state: Option<Box<RawValue>>,
+    /// Tells that case from a `query` that emits `null`.
+    #[serde(skip_serializing_if = "std::ops::Not::not")]
+    pub lacks_query: bool,
     pub chain_hash: Digest,
     /// The deployment whose module holds the state.
     pub deployment: DeploymentId,
@@ -155,9 +158,15 @@ pub struct Explanation {
     #[serde(serialize_with = "serialize_optional_time", skip_serializing_if = "Option::is_none")]
     pub to_time: Option<Timestamp>,
     pub from_offset: InputOffset,
-    /// The end of the period. If `inputs` stops earlier, continue from `next_offset`.
+    /// The timers before the input at `from_offset` that fired by `from_time`, and so precede the period.
+    #[serde(skip_serializing_if = "is_zero")]
+    pub from_timer_count: u32,
+    /// The end of the period's inputs. If `next_offset` is lower, continue from it with the same end.
     pub to_offset: InputOffset,
     pub next_offset: InputOffset,
+    /// The timers that were due by `to_time`, and had not fired. Known once `next_offset` is `to_offset`.
+    #[serde(skip_serializing_if = "is_zero")]
+    pub unfired_timer_count: u64,
     pub inputs: Vec<ExplainedInput>,
     /// The messages whose search in the receiver's log failed or did not end in time.
     #[serde(skip_serializing_if = "is_zero")]
@@ -188,6 +197,10 @@ pub struct ExplainedInput {
     /// The timers that fired after `timers`, and that exceed the size of an explanation.
     #[serde(skip_serializing_if = "is_zero")]
     pub omitted_timer_count: u64,
+    /// Whether the period ends before the input at `offset`. The entry then stands for the last timer of the
+    /// period, and has its time. Any omitted timers follow it.
+    #[serde(skip_serializing_if = "std::ops::Not::not")]
+    pub is_closing_timer: bool,
     /// Whether the input's timer had fired, or was cancelled or replaced, so that the guest was not called.
     #[serde(skip_serializing_if = "std::ops::Not::not")]
     pub is_cancelled: bool,
@@ -238,11 +251,21 @@ pub struct StateChange {
 pub struct WorkloadVerification {
     pub app: String,
     pub key: String,
+    /// The requested bounds of the period, if they are times.
+    #[serde(serialize_with = "serialize_optional_time", skip_serializing_if = "Option::is_none")]
+    pub from_time: Option<Timestamp>,
+    #[serde(serialize_with = "serialize_optional_time", skip_serializing_if = "Option::is_none")]
+    pub to_time: Option<Timestamp>,
     pub from_offset: InputOffset,
     pub to_offset: InputOffset,
+    /// As in the [`StateReport`] of the period's end.
+    #[serde(skip_serializing_if = "is_zero")]
+    pub fired_timer_count: u32,
+    #[serde(skip_serializing_if = "is_zero")]
+    pub unfired_timer_count: u64,
     pub output_count: u64,
     pub snapshot_count: u64,
-    /// The chain hash and the state digest at `to_offset`.
+    /// The chain hash and the state digest at the period's end.
     pub chain_hash: Digest,
     pub state_digest: Digest,
 }

@@ -31,6 +31,21 @@ pub struct Span {
     pub snapshots: Vec<SnapshotManifest>,
 }
 
+impl Span {
+    /// Returns the outputs with an offset in `range`, if the outputs were read.
+    pub fn select_outputs(&self, range: Range<OutputOffset>) -> Result<Option<OutputBatch>, Error> {
+        let Some(outputs) = &self.outputs else { return Ok(None) };
+        let mut selected = OutputBatch::default();
+        for output in outputs.iter() {
+            let output = output?;
+            if range.contains(&output.offset) {
+                selected.push(&output);
+            }
+        }
+        Ok(Some(selected))
+    }
+}
+
 impl WorkloadSource {
     /// Returns the outputs of a non-empty prefix of `range`, and the end of that prefix.
     pub async fn read_outputs(

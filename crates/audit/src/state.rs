@@ -40,6 +40,7 @@ impl StateReport {
             fired_timer_count: position.timer_count,
             unfired_timer_count: 0,
             digest,
+            lacks_query: state.is_none(),
             state,
             chain_hash: position.chain_hash,
             deployment: deployment.id,
@@ -55,13 +56,11 @@ impl WorkloadHistory {
         time: Option<Timestamp>,
         query_argument: &[u8],
     ) -> Result<StateReport, AuditError> {
-        let count_due = move |replay: &Replay| {
-            time.map_or(0, |time| replay.workload.get_timers().count_due(time))
-        };
+        let count_due = move |replay: &Replay| replay.count_due_timers(time);
         let argument = query_argument.to_vec();
         let build_report = move |mut replay: Replay| {
             let report = StateReport::from_workload(&mut replay.workload, &argument)?;
-            Ok(StateReport { unfired_timer_count: count_due(&replay) as u64, ..report })
+            Ok(StateReport { unfired_timer_count: count_due(&replay), ..report })
         };
         // Most states have no due timer, and need only one job.
         let build_early_report = build_report.clone();

@@ -10,10 +10,10 @@ pub struct PeriodArguments {
     /// Only the input at this offset
     #[arg(long, value_name = "N", conflicts_with_all = ["from", "to"])]
     offset: Option<u64>,
-    /// Start with the input at this offset, the first input after this time, or the first of this date
+    /// Start with the input at this offset, after the state at this time, or at the start of this date
     #[arg(long, value_name = "OFFSET|TIME", default_value = "earliest")]
     from: String,
-    /// End before the input at this offset, or with the last input at or before this time
+    /// End before the input at this offset, or with the state at this time, which includes the timers due by then
     #[arg(long, value_name = "OFFSET|TIME", default_value = "latest")]
     to: String,
     #[command(flatten)]

@@ -251,7 +251,7 @@ test("names the timer or the message that caused an input", async () => {
   await sendRequest("POST", "/v1/apps/relay/workloads/a/inputs", "x");
   await waitUntil("the message is processed", async () => (await sendRequest("GET", "/v1/apps/relay/workloads/a"))[0].next_input_offset === 3);
   await page.goto(`${cluster.url}/#audit?app=relay&key=a`);
-  await waitForText("Message from input 1 of relay/a");
+  assert.match(await page.getByRole("link", { name: "Message from input 1 of relay/a" }).getAttribute("href"), /app=relay&key=a&.*offset=2$/);
   assert.match(await page.locator("#inputs").innerText(), /Timer 7, which input 0 set .*to relay\/a as input 2\s+hello.*set\s+Timer 7 for/s);
   await page.getByLabel("Find inputs").fill("relay/A");
   await clickButton("Find");

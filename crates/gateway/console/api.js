@@ -71,11 +71,24 @@ export function readWithinHorizon(from, read) {
   return read(from).catch((error) => (error.first_offset > from ? readWithinHorizon(error.first_offset, read) : Promise.reject(error)));
 }
 
-/** Yields the responses that together explain the inputs between the states `from` and `to`. */
-export async function* streamExplanations(signal, path, { from, to, timezone }) {
-  do {
-    const explanation = await fetchJson(signal, `${path}/explain`, { from, to, timezone, limit: 1000 });
+/** Returns the state at `point`, a `time` or an `offset`. If the guest's `query` fails, returns only its position and `queryError`. */
+export async function fetchState(signal, path, { time, offset, timezone }) {
+  try {
+    return await fetchJson(signal, `${path}/state`, time ? { time, timezone } : { offset });
+  } catch (error) {
+    if (error.code !== "query_failed") throw error;
+    const period = await fetchJson(signal, `${path}/explain`, { from: time || offset, to: time || offset, timezone });
+    const { to_time, to_offset, from_timer_count, unfired_timer_count } = period;
+    return { time: to_time, offset: to_offset, fired_timer_count: from_timer_count, unfired_timer_count, queryError: error.message };
+  }
+}
+
+/** Yields the responses that together explain the period between the states `from` and `to`. Each is an offset or a time in UTC. */
+export async function* streamExplanations(signal, path, { from, to }) {
+  for (;;) {
+    const explanation = await fetchJson(signal, `${path}/explain`, { from, to, limit: 1000 });
     yield explanation;
-    [from, to] = [explanation.next_offset, explanation.to_offset];
-  } while (from < to);
+    if (explanation.next_offset === explanation.to_offset) return;
+    from = explanation.next_offset;
+  }
 }

@@ -1,7 +1,7 @@
 // The audit page: the search for a workload, its state at a time, and its inputs.
 // A `view` is the page's URL parameters, which alone determine what it shows.
 
-import { collectLines, createPath, fetchJson, streamLines } from "./api.js";
+import { collectLines, createPath, fetchJson, fetchState, streamLines } from "./api.js";
 import { createCard, createElement, createLink, createNote, createTable, createUrl, replaceContent } from "./dom.js";
 import { downloadFile } from "./downloads.js";
 import { formatCount, formatTime, getTimeFormat } from "./format.js";
@@ -9,6 +9,8 @@ import { showInputs, showMatches } from "./inputs.js";
 import { formatJson } from "./json.js";
 
 const WORKLOADS_PER_PAGE = 50;
+/** A state that takes longer can be waiting for its inputs, for up to 20 s. */
+const SLOW_STATE_MS = 1000;
 const { selection: selectionForm, find: findForm, jump: jumpForm, evidence: evidenceForm } = document.forms;
 const result = document.getElementById("audit-result");
 /** The view that `result` shows, and the offset and the time of its state. */
@@ -38,7 +40,7 @@ export async function showAuditPage(signal, view) {
   } catch (error) {
     signal.throwIfAborted();
     result.hidden = true;
-    replaceContent("workloads");
+    replaceContent("workloads", error.notice);
     throw error;
   }
 }
@@ -63,6 +65,7 @@ async function showWorkloads(signal, { app, search = "", cursor, time, timezone 
       ["Inputs", (workload) => formatCount(workload.input_tail), true],
       ["Status", ({ key, problems }) => createLink("workload", { app, key, timezone }, problems[0]?.cause ?? "No problem")],
     ], workloads.sort((left, right) => left.key.localeCompare(right.key, "en", { numeric: true }))),
+    (hasMore || cursor) && createNote("The pages are in no order, and each is sorted by itself. Search for a part of a key to find it."),
     hasMore && createElement("button.secondary", { id: "next-workloads", "data-url": nextUrl }, "More workloads")));
 }
 
@@ -79,10 +82,13 @@ async function showWorkload(signal, view) {
   if (!time) view.offset ??= workload.next_input_offset;
   // The URL now names this state for anyone, at any time and in any zone.
   history.replaceState(null, "", createUrl("audit", view));
-  const state = await fetchJson(signal, `${path}/state`, time ? { time, timezone } : { offset: view.offset });
+  const notice = (workload.pause || workload.input_tail > workload.next_input_offset) && createBacklogNotice(view, workload);
+  const timeout = setTimeout(() => signal.aborted || replaceContent("workloads", notice), SLOW_STATE_MS);
+  const state = await fetchState(signal, path, view).catch((error) => Promise.reject(Object.assign(error, { notice }))).finally(() => clearTimeout(timeout));
   // The last input of the state, or else the first one after it. It can be trimmed, or in an unavailable archive.
   const [input] = await collectLines(streamLines(signal, `${path}/inputs`, { from: Math.max(0, state.offset - 1), limit: 1 })).catch(() => []);
   signal.throwIfAborted();
+  replaceContent("workloads");
   replaceContent("state-card", createState(view, workload, state, input && formatTime(input.timestamp, timezone)));
   if (result.hidden || state.offset !== shown.offset) replaceContent("inputs", createNote("Replaying…"));
   if (result.hidden || view.find !== shown.view.find) replaceContent("matches", view.find && createNote("Searching…"));
@@ -90,12 +96,18 @@ async function showWorkload(signal, view) {
   [shown, result.hidden, evidenceForm.inert] = [{ view, offset: state.offset, time: state.time }, false, false];
   const showErrorIn = (id) => (error) => signal.aborted || replaceContent(id, createElement("p.notice.failure", { role: "alert" }, error.message));
   await Promise.all([
-    showInputs(signal, view, state.offset, Math.max(state.offset, workload.next_input_offset)).catch(showErrorIn("inputs")),
+    showInputs(signal, view, state, Math.max(state.offset, workload.next_input_offset)).catch(showErrorIn("inputs")),
     view.find && showMatches(signal, view, workload).catch(showErrorIn("matches")),
   ]);
   signal.throwIfAborted();
   if (scrollsToInputs) document.getElementById("inputs").scrollIntoView();
   scrollsToInputs = false;
+}
+
+function createBacklogNotice({ app, key, timezone }, { next_input_offset: offset, input_tail, pause }) {
+  return createElement("p.notice.warning", {},
+    `The workload is ${pause ? "paused" : "behind"}, and has processed ${formatCount(offset)} of ${formatCount(input_tail)} inputs. `,
+    createLink("audit", { app, key, timezone, offset }, "Show its last processed state"));
 }
 
 function createState({ app, key, timezone }, workload, state, inputTime) {
@@ -112,8 +124,9 @@ function createState({ app, key, timezone }, workload, state, inputTime) {
       `Timers that were due by then and are not included: ${formatCount(state.unfired_timer_count)}`),
     (waitingCount > 0 || workload.pause) && createElement("p.notice.warning", {},
       `Saved inputs that wait to be processed: ${formatCount(waitingCount)}. `, workload.problems[0]?.cause),
-    state.offset > 0 && [
-      createElement("pre", { id: "state" }, state.state == null ? "The module does not export query." : formatJson(state.state, 2)),
+    state.queryError && createElement("p.notice.failure", {}, `The state cannot be shown: ${state.queryError}`),
+    state.offset > 0 && !state.queryError && [
+      createElement("pre", { id: "state" }, state.lacks_query ? "The module does not export query." : formatJson(state.state, 2)),
       createNote(`Deployment ${state.deployment}, digest `, createElement("code", {}, state.digest)),
     ],
   ];

@@ -1,5 +1,7 @@
 // DOM construction. Strings become text nodes, so no value from the cluster is parsed as HTML.
 
+import { createText } from "./text.js";
+
 /** Creates an element from `tag.class1.class2`, its attributes and its children. */
 export function createElement(selector, attributes = {}, ...children) {
   const [tag, ...classes] = selector.split(".");
@@ -8,7 +10,8 @@ export function createElement(selector, attributes = {}, ...children) {
     : document.createElement(tag);
   element.classList.add(...classes);
   for (const [name, value] of Object.entries(attributes)) element.setAttribute(name, value);
-  element.append(...children.flat(Infinity).filter((child) => child != null && child !== false));
+  element.append(...children.flat(Infinity).filter((child) => child != null && child !== false)
+    .map((child) => (typeof child === "string" ? createText(child) : child)));
   return element;
 }
 

@@ -1,10 +1,11 @@
 // Files for evidence: an export, a period as CSV, and every workload's state as CSV.
 
-import { createPath, fetchJson, fetchResponse, streamExplanations, streamLines } from "./api.js";
+import { createPath, fetchJson, fetchResponse, fetchState, streamExplanations, streamLines } from "./api.js";
 import { createElement, showError } from "./dom.js";
 import { formatCount, formatTime, localizeTimes } from "./format.js";
-import { listFacts } from "./inputs.js";
+import { listFacts, listTransactions } from "./inputs.js";
 import { formatJson, isNumber } from "./json.js";
+import { createText, hasRightToLeftText } from "./text.js";
 
 /** Without it, Excel does not read a CSV file as UTF-8. */
 const BYTE_ORDER_MARK = "\ufeff";
@@ -50,71 +51,68 @@ function* listScalars(value, pointer = "") {
   for (const [name, member] of Object.entries(value)) yield* listScalars(member, `${pointer}/${name.replaceAll("~", "~0").replaceAll("/", "~1")}`);
 }
 
-/** Returns the offsets of a period's bounds, and the parts of a file name and a description that name them. */
+/** Returns a period's bounds in the form of the API, its two states, and the parts of a file name and a description that name it. */
 async function resolvePeriod(signal, { app, key, from, to, timezone }) {
-  const period = await fetchJson(signal, `${createPath(app, key)}/explain`, { from, to, timezone, limit: 1 });
-  const describeBound = (offset, time) => `offset ${offset}${time ? ` (${formatTime(time, timezone)})` : ""}`;
+  const path = createPath(app, key);
+  const period = await fetchJson(signal, `${path}/explain`, { from, to, timezone, limit: 1 });
+  // An empty period that ends at an offset has only the state at that offset.
+  const fromTime = period.from_offset < period.to_offset || period.to_time ? period.from_time : null;
+  const points = [{ time: fromTime, offset: period.from_offset }, { time: period.to_time, offset: period.to_offset }];
+  const [opening, closing] = await Promise.all(points.map((point) => fetchState(signal, path, point)));
+  const nameBound = ({ offset, fired_timer_count }) => `${offset}${fired_timer_count ? `+${fired_timer_count}timers` : ""}`;
+  const describeBound = ({ offset, time }) => (time ? formatTime(time, timezone) : `offset ${offset}`);
   return {
-    offsets: { from: period.from_offset, to: period.to_offset },
-    times: { from: period.from_time, to: period.to_time },
-    nameParts: [app, key, `offsets-${period.from_offset}-${period.to_offset}`],
-    description: `from ${describeBound(period.from_offset, period.from_time)} to ${describeBound(period.to_offset, period.to_time)}`,
+    path, opening, closing,
+    bounds: { from: opening.time ?? opening.offset, to: closing.time ?? closing.offset },
+    nameParts: [app, key, `offsets-${nameBound(opening)}-${nameBound(closing)}`],
+    description: `${formatCount(closing.offset - opening.offset)} inputs from ${describeBound(opening)} to ${describeBound(closing)}`,
   };
 }
 
 async function readExport(signal, selection, reportProgress) {
-  const { offsets, nameParts, description } = await resolvePeriod(signal, selection);
-  const reader = (await fetchResponse(signal, `${createPath(selection.app, selection.key)}/export`, offsets)).body.getReader();
+  const { path, bounds, closing, nameParts, description } = await resolvePeriod(signal, selection);
+  const reader = (await fetchResponse(signal, `${path}/export`, bounds)).body.getReader();
   const parts = [];
   for (let chunk, sizeBytes = 0; !(chunk = await reader.read()).done; ) {
     parts.push(chunk.value);
     reportProgress(`${formatCount((sizeBytes += chunk.value.length))} bytes`);
   }
-  return { name: createFileName(nameParts, "tfx"), parts, summary: `the inputs ${description}` };
+  const error = describeUnfiredTimers(closing);
+  return { name: createFileName([...nameParts, error && "INCOMPLETE"], "tfx"), parts, summary: description, warning: error && `The file is incomplete: ${error}.` };
 }
 
-/** Returns the transactions `start` to `end` of an explained input: its timers in order, and then the input itself. */
-function sliceTransactions({ timers = [], omitted_timer_count = 0, ...input }, start, end) {
-  const ownIndex = timers.length + omitted_timer_count;
-  const omittedCount = Math.max(0, Math.min(end, ownIndex) - Math.max(start, timers.length));
-  const transactions = timers.slice(start, end);
-  if (omittedCount > 0) transactions.push({ omitted_timer_count: omittedCount, cause: {}, migrations: [], outputs: [], changes: [] });
-  return start <= ownIndex && ownIndex < end ? [...transactions, input] : transactions;
+/** A spreadsheet would show the two sides of an arrow between right-to-left values reversed, and no cell can isolate them. */
+function formatChange(before, after) {
+  return hasRightToLeftText(before + after) ? `from ${before} to ${after}` : `${before} → ${after}`;
 }
 
 async function readPeriod(signal, selection, reportProgress) {
-  const { app, key, timezone } = selection;
-  const [path, { offsets, times, nameParts, description }] = [createPath(app, key), await resolvePeriod(signal, selection)];
-  const [opening, closing] = await Promise.all(["from", "to"].map((bound) =>
-    fetchJson(signal, `${path}/state`, times[bound] ? { time: times[bound] } : { offset: offsets[bound] })));
+  const { key, timezone } = selection;
+  const { path, bounds, opening, closing, nameParts, description } = await resolvePeriod(signal, selection);
+  const findError = (report) => report.queryError ?? describeUnfiredTimers(report);
   const formatState = (kind, report) => {
-    const { offset, time, deployment, state } = report;
+    const { offset, time, deployment = "", state } = report;
     const cells = [protectText(key), offset, time ? formatTime(time, timezone) : "", deployment, kind];
-    const error = describeUnfiredTimers(report);
+    const error = findError(report);
     return new Blob(error ? [formatRow(...cells, "error", protectText(error))]
       : [formatRow(...cells, "", protectText(formatJson(state))), ...Array.from(listScalars(state), ([pointer, value]) => formatRow(...cells, protectText(pointer), value))]);
   };
-  // A state at a time includes the first timers before the next input. The rows lead from one state to the other.
-  const formatInput = (input) => {
-    const [start, end] = [input.offset === offsets.from ? opening.fired_timer_count ?? 0 : 0, input.offset === offsets.to ? closing.fired_timer_count : Infinity];
-    return sliceTransactions(input, start, end).flatMap((transaction) => {
-      const cells = [protectText(key), input.offset, formatTime(input.timestamp, timezone), transaction.deployment ?? input.deployment];
-      return listFacts(transaction, timezone).map(([kind, label, text]) =>
-        formatRow(...cells, kind, kind === "Change" ? protectText(label) : label, protectText(text)));
-    });
-  };
+  const formatInput = (input) => listTransactions(input).flatMap((transaction) => {
+    const cells = [protectText(key), input.offset, formatTime(transaction.handler_time ?? input.timestamp, timezone), transaction.deployment ?? input.deployment];
+    return listFacts(transaction, timezone, formatChange).map(([kind, label, text]) =>
+      formatRow(...cells, kind, kind === "Change" ? protectText(label) : label, protectText(text)));
+  });
   const parts = [BYTE_ORDER_MARK, formatRow("key", "offset", "time", "deployment", "kind", "label", "text"), formatState("Opening state", opening)];
-  const inputCount = offsets.to - offsets.from;
-  for await (const { inputs, next_offset } of streamExplanations(signal, path, { from: offsets.from, to: offsets.to + (closing.fired_timer_count ? 1 : 0) })) {
+  for await (const { inputs, next_offset } of streamExplanations(signal, path, bounds)) {
     parts.push(new Blob(inputs.flatMap(formatInput)));
-    reportProgress(`${formatCount(Math.min(next_offset - offsets.from, inputCount))} of ${formatCount(inputCount)} inputs`);
+    reportProgress(`${formatCount(next_offset - opening.offset)} of ${formatCount(closing.offset - opening.offset)} inputs`);
   }
   parts.push(formatState("Closing state", closing));
-  const error = describeUnfiredTimers(opening) ?? describeUnfiredTimers(closing);
+  const error = findError(opening) ?? findError(closing);
   return {
     name: createFileName([...nameParts, timezone.replaceAll("/", "-"), error && "INCOMPLETE"], "csv"),
     parts,
-    summary: `${formatCount(inputCount)} inputs ${description}`,
+    summary: description,
     warning: error && `The file is incomplete: ${error}.`,
   };
 }
@@ -165,11 +163,12 @@ export async function downloadFile(kind, selection) {
   const [status, button] = [createElement("span", { role: "status" }), createElement("button.secondary", {}, "Cancel")];
   const notice = createElement("p.notice.toolbar", {}, status, button);
   const subject = kind === "states" ? `the states of ${selection.app}` : `the ${kind} of ${selection.app} / ${selection.key}`;
-  const reportProgress = (text) => (status.textContent = `Preparing ${subject}: ${text}…`);
+  const reportProgress = (text) => status.replaceChildren(createText(`Preparing ${subject}: ${text}…`));
   button.addEventListener("click", () => download.abort());
   addEventListener("tokenchange", () => download.abort(), { signal });
   signal.addEventListener("abort", () => notice.remove());
-  document.getElementById("downloads").append(notice);
+  document.getElementById("downloads").prepend(notice);
+  notice.parentElement.scrollTop = 0;
   showError(null);
   reportProgress("replaying");
   try {
@@ -177,10 +176,10 @@ export async function downloadFile(kind, selection) {
     const href = URL.createObjectURL(new Blob(parts));
     signal.addEventListener("abort", () => URL.revokeObjectURL(href));
     createElement("a", { href, download: name }).click();
-    status.replaceChildren(warning ? createElement("strong", {}, `${warning} `) : "", `Saved ${name}: ${summary}.`);
+    status.replaceChildren(warning ? createElement("strong", {}, `${warning} `) : "", createText(`Saved ${name}: ${summary}.`));
     notice.classList.toggle("warning", Boolean(warning));
   } catch (error) {
-    status.textContent = `Nothing was saved for ${subject}: ${localizeTimes(error.message, selection.timezone)}`;
+    status.replaceChildren(createText(`Nothing was saved for ${subject}: ${localizeTimes(error.message, selection.timezone)}`));
     notice.classList.add("failure");
   }
   button.textContent = "Dismiss";

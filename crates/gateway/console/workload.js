@@ -17,7 +17,8 @@ export function showWorkloadPage(pageSignal, { app, key, timezone }) {
     const workload = await fetchJson(signal, createPath(app, key));
     const deployments = await fetchJson(signal, `${createPath(app)}/deployments`, { key });
     const [pausingInput] = !workload.pause ? []
-      : await collectLines(streamLines(signal, `${createPath(app, key)}/inputs`, { from: workload.pause.offset, limit: 1, encoding: "text" })).catch(() => []);
+      : await collectLines(streamLines(signal, `${createPath(app, key)}/inputs`, { from: workload.pause.offset, limit: 1, encoding: "text" }))
+        .catch((error) => [{ error }]);
     const version = JSON.stringify([workload.output_tail, workload.problems]);
     if (version !== rejections.version) {
       rejections = await fetchRejections(signal, view, workload.output_tail).then(
@@ -35,6 +36,12 @@ export function showWorkloadPage(pageSignal, { app, key, timezone }) {
         createCard("Deployments", createDeployments(deployments, timezone)),
       ]);
   });
+}
+
+function createPausingInput(input) {
+  if (!input) return "None";
+  if (!input.error) return createRecord(formatPayload(input));
+  return input.error.code === "permission_denied" ? "This token may not read inputs." : `Unknown: ${input.error.message}`;
 }
 
 function createSummary(workload, pausingInput, timezone) {
@@ -55,7 +62,7 @@ function createSummary(workload, pausingInput, timezone) {
       ["Since", (pause) => formatTime(pause.paused_at, timezone)],
       ["Cause", (pause) => pause.cause],
       ["Reason", (pause) => pause.reason],
-      ["Next input", () => (pausingInput ? createRecord(formatPayload(pausingInput)) : "None")],
+      ["Next input", () => createPausingInput(pausingInput)],
     ], [workload.pause])));
 }
 

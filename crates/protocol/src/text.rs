@@ -137,7 +137,10 @@ fn normalize_time(text: &str) -> (String, Option<&str>) {
     let mut words: Vec<_> = text.split_whitespace().collect();
     let has_suffix = matches!(words[..], [.., time, _] if time.contains(':'));
     let suffix = words.pop_if(|_| has_suffix);
-    let time = words.join(" ");
+    // An hour can have one digit.
+    let pad_hour =
+        |word: &&str| if word.find(':') == Some(1) { format!("0{word}") } else { word.to_string() };
+    let time = Vec::from_iter(words.iter().map(pad_hour)).join(" ");
     let Some(suffix) = suffix else { return (time, None) };
     match normalize_offset(suffix) {
         Some(offset) => (time + &offset, None),
@@ -216,6 +219,8 @@ mod tests {
             ("2027-01-07 10:31:00.000000 +01:00 ", Some("UTC")),
             ("2027-01-07\u{a0} 11:31 +02", None),
             ("2027-01-07 09:31 UTC", None),
+            ("2027-01-07 9:31", Some("UTC")),
+            ("2027-01-07 4:31:00 -5:00", None),
             ("2027-01-07 04:31 GMT\u{2212}5", None),
             ("2027-01-07 15:01 GMT+5:30", None),
             ("2027-01-07 10:31 CET", Some("Europe/Berlin ")),

@@ -55,6 +55,7 @@ fn build_export(edit_span: impl FnOnce(&mut Span)) -> Vec<u8> {
     for frame in [
         Frame::Header {
             skips: Vec::new(),
+            times: [None; 2],
             app: "a".into(),
             key: "k".into(),
             snapshot: snapshot.manifest,

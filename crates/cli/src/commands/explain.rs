@@ -47,12 +47,19 @@ fn format_explanation(explanation: &Explanation) -> String {
     let Explanation { to_offset, next_offset, inputs, .. } = explanation;
     let mut paragraphs: Vec<_> = inputs.iter().map(format_input).collect();
     if next_offset < to_offset {
+        let end = explanation.to_time.map_or(to_offset.to_string(), |time| time.to_string());
         paragraphs.push(format!(
-            "The period has more inputs. Continue with --from {next_offset} --to {to_offset}."
+            "The period has more inputs. Continue with --from {next_offset} --to {end}."
         ));
     } else if inputs.is_empty() {
-        paragraphs
-            .push(format!("The period has no inputs. Its state is the one at offset {to_offset}."));
+        let end =
+            explanation.to_time.map_or(format!("offset {to_offset}"), |time| time.to_string());
+        paragraphs.push(format!("The period has no inputs. Its state is the one at {end}."));
+    }
+    if let count @ 1.. = explanation.unfired_timer_count {
+        paragraphs.push(format!(
+            "The period lacks {count} timers that were due by its end and had not fired."
+        ));
     }
     if let count @ 1.. = explanation.unfollowed_message_count {
         paragraphs.push(format!(
@@ -69,7 +76,11 @@ fn format_input(input: &ExplainedInput) -> String {
     let omission = (input.omitted_timer_count > 0).then(|| {
         format!("{} more timers fired before input {}.", input.omitted_timer_count, input.offset)
     });
-    Vec::from_iter(timers.chain(omission).chain([format_transaction(&heading, input)])).join("\n\n")
+    let last_paragraphs = match input.is_closing_timer {
+        true => [Some(format_transaction(&timer_heading, input)), omission],
+        false => [omission, Some(format_transaction(&heading, input))],
+    };
+    Vec::from_iter(timers.chain(last_paragraphs.into_iter().flatten())).join("\n\n")
 }
 
 fn format_transaction(heading: &str, input: &ExplainedInput) -> String {

@@ -57,19 +57,26 @@ pub async fn run_command(arguments: Arguments) -> anyhow::Result<()> {
     arguments.output.print_result(&report, format_state)
 }
 
+/// Returns a line for the timers that a state includes after its last input, and one for those that it lacks.
+pub fn format_timer_counts(fired_count: u32, unfired_count: u64) -> String {
+    let mut lines = String::new();
+    if fired_count > 0 {
+        lines += &format!("timers      includes {fired_count} that fired after that many inputs\n");
+    }
+    if unfired_count > 0 {
+        lines += &format!(
+            "timers      excludes {unfired_count} that were due by then and had not fired\n"
+        );
+    }
+    lines
+}
+
 /// Prints the guest's JSON as it was emitted, because parsing it could round its numbers.
 pub fn format_state(report: &StateReport) -> String {
     let state =
         report.state.as_ref().map_or("(the module does not export `query`)", |state| state.get());
     let time = report.time.map(|time| format!("time        {time}\n")).unwrap_or_default();
-    let mut timers = String::new();
-    if let count @ 1.. = report.fired_timer_count {
-        timers += &format!("timers      includes {count} that fired after that many inputs\n");
-    }
-    if let count @ 1.. = report.unfired_timer_count {
-        timers +=
-            &format!("timers      excludes {count} that were due by then and had not fired\n");
-    }
+    let timers = format_timer_counts(report.fired_timer_count, report.unfired_timer_count);
     format!(
         "{time}offset      {}\n{timers}digest      {}\nchain hash  {}\ndeployment  {} (module {:.16})\nstate       {}",
         report.offset,

@@ -10,6 +10,7 @@ use anyhow::{Context, ensure};
 use tailfold_audit::{Auditor, Mismatch, Verification, WorkloadVerification, verify_export};
 use tailfold_runtime::{Runtime, RuntimeConfig};
 
+use super::state::format_timer_counts;
 use crate::{
     connection::ClusterArguments,
     output::{OutputArguments, escape_controls},
@@ -84,8 +85,11 @@ pub fn format_period(verb: &str, report: &WorkloadVerification) -> String {
     let WorkloadVerification {
         from_offset, to_offset, output_count, chain_hash, state_digest, ..
     } = report;
+    let start = report.from_time.map(|time| format!(" ({time})")).unwrap_or_default();
+    let end = report.to_time.map_or(format!("offset {to_offset}"), |time| time.to_string());
+    let timers = format_timer_counts(report.fired_timer_count, report.unfired_timer_count);
     format!(
-        "{verb} {}/{} from offset {from_offset} to {to_offset}, with {output_count} outputs. At offset {to_offset}:\n\
+        "{verb} {}/{} from offset {from_offset}{start} to {to_offset}, with {output_count} outputs. At {end}:\n{timers}\
          digest      {state_digest}\nchain hash  {chain_hash}",
         escape_controls(&report.app),
         escape_controls(&report.key)

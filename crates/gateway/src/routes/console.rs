@@ -27,6 +27,7 @@ const FILES: &[(&str, &str, &str)] = &[
     embed_file!("main.js"),
     embed_file!("plot.js"),
     embed_file!("polling.js"),
+    embed_file!("text.js"),
     embed_file!("workload.js"),
 ];
 

@@ -1,7 +1,7 @@
 //! Timers that are due while the inputs behind them wait, through the command line and HTTP.
 
 use serde_json::{Value, json};
-use tailfold_audit::{Auditor, ScannedState, StateSelection};
+use tailfold_audit::{Auditor, ScannedState, StateSelection, verify_export};
 use tailfold_client::Client;
 use tailfold_protocol::text::parse_time;
 use tailfold_runtime::{Runtime, RuntimeConfig};
@@ -257,4 +257,119 @@ async fn a_handler_s_error_is_a_fault_whose_redrive_or_dismissal_leaves_the_inpu
     assert!(inputs.iter().any(|input| input["cause"]["dismiss_timers"].is_object()), "{inputs:?}");
     verify_history(&fixture).await;
     fixture.wait_until_healthy().await;
+}
+
+/// Lists the position and the output of each input and timer that `explain` has for a period, page by page.
+async fn list_transactions(fixture: &Fixture, from: &str, to: &str) -> Vec<Value> {
+    let (mut from, mut transactions) = (from.to_owned(), Vec::new());
+    loop {
+        let page =
+            fixture.get(&format!("{PATH}/explain?from={from}&to={to}&limit=1")).await.parse_json();
+        for input in page["inputs"].as_array().unwrap() {
+            for entry in input["timers"].as_array().into_iter().flatten().chain([input]) {
+                let fields =
+                    ["offset", "cause", "output_offset", "outputs", "changes", "migrations"];
+                transactions.push(fields.map(|field| entry[field].clone()).into());
+            }
+        }
+        if page["next_offset"] == page["to_offset"] {
+            return transactions;
+        }
+        from = page["next_offset"].to_string();
+    }
+}
+
+#[tokio::test]
+async fn a_period_between_two_times_leads_from_one_state_to_the_other() {
+    // Each input sets timers for 1, 2 and 3 microseconds later, and the second traps until the upgrade.
+    let build_chain_module = |is_broken| {
+        let set_timer = |id, delay| {
+            format!(
+                "(call $set_timer (i64.const {id}) (i64.add (local.get $time) (i64.const {delay})))"
+            )
+        };
+        let original =
+            "(call $set_timer (local.get $timer_id) (i64.add (local.get $time) (i64.const 1)))";
+        build_module(is_broken)
+            .replace(original, &[set_timer(1, 1), set_timer(2, 2), set_timer(4, 3)].concat())
+    };
+    let fixture = Fixture::start().await;
+    fixture.send("PUT /v1/apps/shop?on_trap=pause", build_chain_module(true)).await.parse_json();
+    fixture.run_checked("pause shop").await;
+    let first = call_workload(&fixture, 'a', "").await;
+    fixture.send(&format!("POST {PATH}/inputs"), "c").await.parse_json();
+    fixture.run_checked("resume shop").await;
+    wait_for_pause(&fixture, "timer 2").await;
+    let list_times = |receipt: &Value| {
+        let time: jiff::Timestamp = receipt["timestamp"].as_str().unwrap().parse().unwrap();
+        (-1..4).map(move |delay| format!("{:.6}", time + jiff::SignedDuration::from_micros(delay)))
+    };
+    let mut times = Vec::from_iter(list_times(&first));
+    let text = fixture.run_checked(&format!("export shop a paused.tfx --to {}", times[4])).await;
+    assert!(text.contains("includes 1 that") && text.contains("excludes 2 that"), "{text}");
+    let text = fixture.run_checked(&format!("explain shop a --to {}", times[4])).await;
+    assert!(text.contains("timer before input 1") && text.contains("lacks 2 timers"), "{text}");
+
+    // The upgrade takes effect between the skipped timer and the next one.
+    fixture.run_checked("resume shop a --skip-input").await;
+    wait_for_pause(&fixture, "timer 4").await;
+    fixture.send("PUT /v1/apps/shop", build_chain_module(false)).await.parse_json();
+    // These timers precede an input that only advances the time.
+    times.extend(list_times(&call_workload(&fixture, 'b', "wait=30s").await).skip(2));
+    let is_idle = async || fixture.get(PATH).await.parse_json()["output_tail"] == 7;
+    wait_until("all timers fire", is_idle).await.unwrap();
+
+    let (first_time, last_time) = (&times[0], times.last().unwrap());
+    let all = list_transactions(&fixture, first_time, last_time).await;
+    assert_eq!(all.iter().filter(|entry| entry[3] != json!([])).count(), 7, "{all:?}");
+    let runtime = Runtime::new(RuntimeConfig::default()).unwrap();
+    for (index, to) in times.iter().enumerate() {
+        let parts = [
+            list_transactions(&fixture, first_time, to).await,
+            list_transactions(&fixture, to, last_time).await,
+        ];
+        assert_eq!(parts.concat(), all, "to={to}");
+        let state = fixture.get(&format!("{PATH}/state?time={to}")).await.parse_json();
+        for from in &times[..=index] {
+            let request = fixture.build_request(&format!("GET {PATH}/export?from={from}&to={to}"));
+            let file =
+                request.send().await.unwrap().error_for_status().unwrap().bytes().await.unwrap();
+            let report = json!(verify_export(&runtime, &file[..]).unwrap());
+            assert_eq!(
+                ["state_digest", "chain_hash", "fired_timer_count", "to_time"]
+                    .map(|field| &report[field]),
+                ["digest", "chain_hash", "fired_timer_count", "time"].map(|field| &state[field]),
+                "from={from}, to={to}"
+            );
+            let transactions = list_transactions(&fixture, from, to).await;
+            let output_count: usize =
+                transactions.iter().map(|entry| entry[3].as_array().unwrap().len()).sum();
+            assert_eq!(report["output_count"], output_count, "from={from}, to={to}");
+        }
+    }
+    let reply = fixture
+        .run_command(&format!("explain shop a --from {} --to {}", times[3], times[2]), "")
+        .await;
+    reply.assert_command_failure("ends before it starts");
+}
+
+#[tokio::test]
+async fn redriven_timers_fire_in_the_order_of_their_original_deadlines() {
+    // Timer 3 is due before timer 2, and both fault before one input.
+    let original =
+        "(call $set_timer (local.get $timer_id) (i64.add (local.get $time) (i64.const 1)))";
+    let timers = format!(
+        "{original} (call $set_timer (i64.const 2) (i64.add (local.get $time) (i64.const 2)))"
+    );
+    let [broken, fixed] =
+        [true, false].map(|is_broken| build_module(is_broken).replace(original, &timers));
+    let fixture = Fixture::start().await;
+    fixture.send("PUT /v1/apps/shop", broken).await.parse_json();
+    call_workload(&fixture, 'e', "wait=30s").await;
+    call_workload(&fixture, 'c', "wait=30s").await;
+    fixture.send("PUT /v1/apps/shop", fixed).await.parse_json();
+    fixture.run_checked("redrive shop").await;
+    let expected =
+        json!([[3, null], [2, null], [null, "captured"], [3, "repaired"], [2, "repaired"]]);
+    assert_eq!(read_outputs(&fixture).await, expected);
 }
