@@ -13,21 +13,17 @@ use std::collections::{BTreeSet, VecDeque};
 use bytes::Bytes;
 use tailfold_protocol::{
     LogIndex, NodeId, Term,
+    bulk::BULK_CHUNK_BYTES,
     codec::encode_stored,
     replication::{EntryKind, LogEntry, Membership, MembershipVersion, RaftBody, ReplicaId},
 };
 
-use crate::{
-    RaftNode, Timeouts,
-    log::find_majority_value,
-    node::Role,
-    progress::{MAX_APPEND_BYTES, Progress},
-};
+use crate::{RaftNode, Timeouts, log::find_majority_value, node::Role, progress::Progress};
 
 /// The window of a follower that catches up holds what the group commits in this many ticks, within
 /// `CATCH_UP_WINDOW_RANGE` appends. That bounds the time and memory for a node that lags in all groups.
 const CATCH_UP_WINDOW_TICKS: u64 = 4;
-const CATCH_UP_WINDOW_RANGE: (usize, usize) = (2, 32);
+const CATCH_UP_WINDOW_RANGE: (usize, usize) = (8, 128);
 
 /// The replacement of the active memberships without a quorum of their ids.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
@@ -66,7 +62,11 @@ pub(crate) struct Leader {
     /// The ticks for which entries have waited and none has committed.
     stalled_ticks: u32,
     is_stalled: bool,
+    /// What the group committed in the last tick.
+    tick_bytes: u64,
     catch_up_window: usize,
+    /// Whether the followers that were live at the last tick form a quorum with this leader.
+    has_live_quorum: bool,
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -124,6 +124,7 @@ impl RaftNode {
             recovery: recovery.clone(),
             previous_tick_commit_index: self.get_commit_index(),
             catch_up_window: CATCH_UP_WINDOW_RANGE.0,
+            has_live_quorum: true,
             ..Leader::default()
         });
         if let Some(Recovery { voters, is_override, .. }) = recovery {
@@ -270,11 +271,9 @@ impl RaftNode {
             transfer.elapsed_ticks > timeouts.transfer_ticks
         });
         let tick_bytes = self.log.count_committed_bytes_after(leader.previous_tick_commit_index);
-        leader
-            .followers
-            .iter_mut()
-            .for_each(|follower| follower.tick(&self.log, tick_bytes, timeouts));
-        let append_count = (CATCH_UP_WINDOW_TICKS * tick_bytes / MAX_APPEND_BYTES) as usize;
+        leader.followers.iter_mut().for_each(|follower| follower.tick(&self.log, timeouts));
+        leader.tick_bytes = tick_bytes;
+        let append_count = (CATCH_UP_WINDOW_TICKS * tick_bytes / BULK_CHUNK_BYTES) as usize;
         leader.catch_up_window =
             append_count.clamp(CATCH_UP_WINDOW_RANGE.0, CATCH_UP_WINDOW_RANGE.1);
         let commit_index = self.log.get_commit_index();
@@ -285,6 +284,10 @@ impl RaftNode {
         let is_stalled = leader.stalled_ticks > timeouts.quorum_ticks;
         if std::mem::replace(&mut leader.is_stalled, is_stalled) && !is_stalled {
             self.reconcile_followers();
+        }
+        let has_live_quorum = self.find_quorum_value(true, |peer| peer.is_live(&self.log));
+        if let Role::Leader(leader) = &mut self.role {
+            leader.has_live_quorum = has_live_quorum;
         }
         if self.find_quorum_value(true, |peer| peer.silent_ticks <= timeouts.quorum_ticks) {
             self.request_heartbeats();
@@ -302,7 +305,9 @@ impl RaftNode {
         let barrier_id = leader.read_barriers.back().map(|(barrier_id, _)| *barrier_id);
         let mut messages = Vec::new();
         for follower in &mut leader.followers {
-            while let Some(body) = follower.take_append(&self.log, leader.catch_up_window) {
+            while let Some(body) =
+                follower.take_append(&self.log, leader.catch_up_window, leader.has_live_quorum)
+            {
                 messages.push((follower.replica, body));
             }
             if is_heartbeat_due {
@@ -318,6 +323,28 @@ impl RaftNode {
             }
         }
         messages.into_iter().for_each(|(to, body)| self.send(to, body));
+    }
+
+    /// Returns what the last tick's commits added to the lags of the followers that are catching up.
+    pub fn count_lag_growth_bytes(&self) -> u64 {
+        let Role::Leader(leader) = &self.role else { return 0 };
+        let followers = leader.followers.iter().filter(|peer| peer.is_catching_up(&self.log));
+        leader.tick_bytes * followers.count() as u64
+    }
+
+    /// Sends committed entries to the followers that lag, while `acquire_chunk` grants
+    /// [`BULK_CHUNK_BYTES`] of the node's budget. The one that lags least goes first, so that it
+    /// soon counts toward the quorum again.
+    pub fn send_bulk_entries(&mut self, mut acquire_chunk: impl FnMut() -> bool) {
+        while let Role::Leader(leader) = &mut self.role
+            && let Some(follower) = (leader.followers.iter_mut())
+                .filter(|peer| peer.needs_credit(&self.log, leader.catch_up_window))
+                .max_by_key(|peer| peer.matched_index)
+            && acquire_chunk()
+        {
+            follower.add_credit(BULK_CHUNK_BYTES);
+            self.send_leader_messages();
+        }
     }
 
     pub fn list_followers(&self) -> impl Iterator<Item = FollowerView> + '_ {

@@ -1,21 +1,24 @@
 //! A leader's view of one follower, and the flow control of the entries that it sends there.
 //!
 //! A follower whose log is unknown is *probed* with one append for each heartbeat or rejection.
-//! After an acknowledgement, appends are pipelined within a window. A follower that catches up beside
-//! live commits receives about twice their rate, so that it does not delay them.
+//! After an acknowledgement, appends are pipelined within a window.
+//!
+//! Entries that have committed before they are sent are bulk traffic, unless the quorum needs the
+//! follower. They take *credit*, which comes from the node's bulk budget.
 
 use std::collections::VecDeque;
 
 use tailfold_protocol::{
     LogIndex,
+    bulk::BULK_CHUNK_BYTES,
     replication::{FollowerStatus, LogPosition, RaftBody, ReplicaId},
 };
 
 use crate::{Timeouts, log::Log};
 
-pub(crate) const MAX_APPEND_BYTES: u64 = 256 << 10;
+const MAX_APPEND_BYTES: u64 = 256 << 10;
 const MAX_INFLIGHT_APPENDS: usize = 256;
-/// A follower that lacks more committed bytes than this is catching up.
+/// A follower that lacks more committed bytes than this has the window of a catch-up.
 const CATCH_UP_LAG_BYTES: u64 = 1 << 20;
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
@@ -34,8 +37,8 @@ pub(crate) struct Progress {
     has_timed_out: bool,
     /// The last index of each unacknowledged append.
     inflight_indexes: VecDeque<LogIndex>,
-    /// In this tick, a follower that catches up is sent entries only while it lacks more than this.
-    min_lag_bytes: u64,
+    /// Negative after an append that was larger than the credit.
+    credit_bytes: i64,
     pub confirmed_barrier_id: Option<u64>,
     pub status: FollowerStatus,
     pub is_active: bool,
@@ -56,7 +59,7 @@ impl Progress {
             awaits_heartbeat_response: false,
             has_timed_out: false,
             inflight_indexes: VecDeque::new(),
-            min_lag_bytes: 0,
+            credit_bytes: 0,
             confirmed_barrier_id: None,
             status: FollowerStatus::default(),
             is_active: false,
@@ -126,16 +129,40 @@ impl Progress {
         self.awaits_heartbeat_response = true;
     }
 
-    /// `tick_bytes` is what the group committed in the last tick. Without commits, the group can be
-    /// waiting for this follower.
-    pub fn tick(&mut self, log: &Log, tick_bytes: u64, timeouts: &Timeouts) {
-        let start_index = if self.has_timed_out { self.matched_index } else { self.sent_index };
-        self.min_lag_bytes = match tick_bytes {
-            0 => 0,
-            _ => log
-                .count_committed_bytes_after(start_index)
-                .saturating_sub(tick_bytes.max(MAX_APPEND_BYTES)),
-        };
+    /// Returns whether more committed entries than one chunk have yet to be sent.
+    fn is_lagging(&self, log: &Log) -> bool {
+        self.sent_index < log.get_commit_index()
+            && log.count_committed_bytes_after(self.sent_index) > BULK_CHUNK_BYTES
+    }
+
+    /// Returns whether the follower receives entries as they are proposed.
+    pub fn is_live(&self, log: &Log) -> bool {
+        self.is_accepting() && !self.is_lagging(log)
+    }
+
+    pub fn is_catching_up(&self, log: &Log) -> bool {
+        self.is_accepting() && !self.is_probing && self.is_lagging(log)
+    }
+
+    fn is_accepting(&self) -> bool {
+        self.is_active && !self.status.is_backlogged
+    }
+
+    /// Returns whether only a lack of credit delays the next append.
+    pub fn needs_credit(&self, log: &Log, catch_up_window: usize) -> bool {
+        self.is_catching_up(log) && self.credit_bytes <= 0 && self.has_room(log, catch_up_window)
+    }
+
+    pub fn add_credit(&mut self, size_bytes: u64) {
+        self.credit_bytes += size_bytes as i64;
+    }
+
+    fn has_room(&self, log: &Log, catch_up_window: usize) -> bool {
+        let is_behind = log.count_committed_bytes_after(self.matched_index) > CATCH_UP_LAG_BYTES;
+        self.inflight_indexes.len() < if is_behind { catch_up_window } else { MAX_INFLIGHT_APPENDS }
+    }
+
+    pub fn tick(&mut self, log: &Log, timeouts: &Timeouts) {
         self.silent_ticks = self.silent_ticks.saturating_add(1);
         self.is_active &= self.silent_ticks <= timeouts.activity_ticks;
         if self.matched_index < log.get_last_position().index {
@@ -148,18 +175,23 @@ impl Progress {
     }
 
     /// Returns the next append that flow control permits, or the notice that replaces it.
-    pub fn take_append(&mut self, log: &Log, catch_up_window: usize) -> Option<RaftBody> {
+    /// Without `has_live_quorum`, the commits wait for a lagging follower, which then needs no credit.
+    pub fn take_append(
+        &mut self,
+        log: &Log,
+        catch_up_window: usize,
+        has_live_quorum: bool,
+    ) -> Option<RaftBody> {
         let tail = log.get_tail();
         let has_entries = self.sent_index < tail.get_last_position().index;
         let is_probe_due = std::mem::take(&mut self.is_probe_due);
         if self.status.is_backlogged || !(is_probe_due || (has_entries && !self.is_probing)) {
             return None;
         }
-        let is_behind = log.count_committed_bytes_after(self.matched_index) > CATCH_UP_LAG_BYTES;
-        let window = if is_behind { catch_up_window } else { MAX_INFLIGHT_APPENDS };
-        let has_room = self.inflight_indexes.len() < window
-            && !(is_behind
-                && log.count_committed_bytes_after(self.sent_index) < self.min_lag_bytes);
+        let is_lagging = self.is_lagging(log);
+        let is_bulk = is_lagging && has_live_quorum;
+        let has_room = self.has_room(log, catch_up_window)
+            && !(is_bulk && (self.is_probing || self.credit_bytes <= 0));
         if !has_room && !is_probe_due {
             return None;
         }
@@ -170,19 +202,24 @@ impl Progress {
                 term_starts: tail.get_term_starts().to_vec(),
             });
         };
+        let max_bytes = if is_lagging { BULK_CHUNK_BYTES } else { MAX_APPEND_BYTES };
         let mut entries = match has_room {
-            true => tail.read_entries_after(previous.index, MAX_APPEND_BYTES),
+            true => tail.read_entries_after(previous.index, max_bytes),
             false => Vec::new(),
         };
         // A probe repeats with each heartbeat, so copies of its entries would fill a slow link.
-        let is_large =
-            || entries.first().is_some_and(|entry| entry.data.len() as u64 > MAX_APPEND_BYTES);
+        let is_large = || entries.first().is_some_and(|entry| entry.data.len() as u64 > max_bytes);
         if self.is_probing && (self.has_timed_out || is_large()) {
             entries.clear();
         }
         if !self.is_probing && !entries.is_empty() {
             self.sent_index = previous.index + entries.len() as u64;
             self.inflight_indexes.push_back(self.sent_index);
+            if is_bulk {
+                let size_bytes = tail.count_bytes_after(previous.index)
+                    - tail.count_bytes_after(self.sent_index);
+                self.credit_bytes -= size_bytes as i64;
+            }
         }
         Some(RaftBody::Append { previous, entries, commit_index: log.get_commit_index() })
     }

@@ -42,8 +42,12 @@ impl Backoff {
         self.stable_at <= now
     }
 
+    pub fn has_recent_failure(&self, now: MonotonicTime) -> bool {
+        self.failed_at.is_some_and(|time| now < time + self.duration)
+    }
+
     pub fn has_ended(&self, now: MonotonicTime) -> bool {
-        self.is_stable(now) && self.failed_at.is_none_or(|time| time + self.duration <= now)
+        self.is_stable(now) && !self.has_recent_failure(now)
     }
 }
 

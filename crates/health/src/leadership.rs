@@ -1,14 +1,15 @@
 //! The rule that decides which replica leads a group.
 //!
 //! A leader that is *unfit* hands over to the follower that failed least recently. Any other leader
-//! hands over only to the placement's preferred node, once that node's [`Backoff`] has ended. Every
+//! hands over only to the placement's preferred node, once that node's [`Backoff`] has ended, or, while
+//! its own link is full and it only substitutes for that node, to one that leads fewer shards. Every
 //! replica tracks the backoffs, so a new leader knows them. A silent or slow leader cannot hand over
 //! in time, so its followers replace it: see [`crate::Succession`].
 
 use std::{collections::BTreeMap, time::Duration};
 
 use tailfold_consensus::RaftNode;
-use tailfold_protocol::{MonotonicTime, NodeId, replication::ReplicaId};
+use tailfold_protocol::{GroupId, MonotonicTime, NodeId, replication::ReplicaId};
 
 use crate::{GroupView, backoff::Backoff};
 
@@ -26,6 +27,8 @@ pub struct LeaderCondition {
     pub can_apply: bool,
     /// Whether the store has been damaged, or has completed no checkpoint, for seconds.
     pub has_failed_store: bool,
+    /// See [`crate::LedShards::may_shed_load`].
+    pub may_shed_load: bool,
     /// For how long the service has been unable to reach the nodes that its work needs.
     pub outage_duration: Duration,
 }
@@ -40,7 +43,13 @@ pub struct LeadershipPolicy {
 }
 
 impl LeadershipPolicy {
-    pub fn tick(&mut self, raft: &mut RaftNode, view: GroupView<'_>, condition: LeaderCondition) {
+    /// Returns whether it has started a transfer.
+    pub fn tick(
+        &mut self,
+        raft: &mut RaftNode,
+        view: GroupView<'_>,
+        condition: LeaderCondition,
+    ) -> bool {
         self.is_cut_off = condition.outage_duration >= CUT_OFF_DELAY;
         self.update_backoffs(raft, view);
         if raft.is_leader()
@@ -51,7 +60,9 @@ impl LeadershipPolicy {
             self.end_transfer(view.now);
             self.transfer = Some((successor.get_node(), view.now));
             raft.transfer_leadership(successor);
+            return true;
         }
+        false
     }
 
     /// Returns whether this replica leads and reaches no agent.
@@ -145,6 +156,10 @@ impl LeadershipPolicy {
                 successors.into_iter().find(is_eligible)?,
                 "the placement omits this node",
             ));
+        } else if condition.may_shed_load
+            && let Some(successor) = self.select_less_loaded_successor(raft, view, &successors)
+        {
+            return Some((successor, "the link is full, and another node leads fewer shards"));
         } else {
             let preferred = *view.placement.first()?;
             let successor =
@@ -154,6 +169,31 @@ impl LeadershipPolicy {
             return is_eligible.then_some((successor, "the placement prefers another node"));
         };
         Some((*successors.first()?, reason))
+    }
+
+    /// The successor can still be catching up in other groups, because it then sends almost nothing.
+    /// A preferred leader keeps its shard, which would otherwise return to it.
+    fn select_less_loaded_successor(
+        &self,
+        raft: &RaftNode,
+        view: GroupView<'_>,
+        successors: &[ReplicaId],
+    ) -> Option<ReplicaId> {
+        (view.group != GroupId::METADATA && view.placement.first() != Some(&view.node))
+            .then_some(())?;
+        let own_count = view.get_own_health().led_shard_count?;
+        let get_rank = |replica: &ReplicaId| {
+            let (node, health) = (replica.get_node(), view.peers.get_health(replica.get_node())?);
+            let is_fit = view.placement.contains(&node)
+                && !self.get_backoff(node).has_recent_failure(view.now)
+                && !health.has_damage
+                && !health.is_cut_off_from_agents
+                && (!view.lacks_archive(node) || view.lacks_archive(view.node))
+                && !raft.list_voter_nodes().iter().any(|voter| view.is_slow_for(node, *voter));
+            let count = health.led_shard_count.filter(|count| is_fit && count + 2 <= own_count)?;
+            Some((view.placement.first() != Some(&node), count, *replica))
+        };
+        successors.iter().filter_map(get_rank).min().map(|(.., replica)| replica)
     }
 
     fn get_backoff(&self, node: NodeId) -> Backoff {

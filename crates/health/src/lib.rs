@@ -1,12 +1,15 @@
-//! Measures a log node's links and commits, and decides from them which replica should lead.
+//! Measures a log node's links and commits, and decides from them which replica should lead, and
+//! how much bulk traffic the node can carry.
 //!
 //! Each signal has one owner here. Nothing in this crate can affect a result: consensus is safe
 //! under any choice of leader and any timing.
 
 mod backoff;
+mod bulk_rate;
 mod commit_timer;
 mod group_view;
 mod leadership;
+mod led_shards;
 mod monitor;
 mod packet_loss;
 mod proposal_interval;
@@ -17,9 +20,11 @@ mod succession;
 use std::time::Duration;
 
 pub use self::{
+    bulk_rate::{BulkController, MeanDelay},
     commit_timer::CommitTimer,
     group_view::{GroupView, PeerView},
     leadership::{LeaderCondition, LeadershipPolicy},
+    led_shards::LedShards,
     monitor::Monitor,
     proposal_interval::{NodeInputRate, ProposalInterval},
     succession::{Succession, compute_timeouts},

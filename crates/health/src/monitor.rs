@@ -214,6 +214,12 @@ impl Monitor {
         })
     }
 
+    /// Returns the mean round trip of the last tick, for each link that carries heartbeats.
+    pub fn list_round_trips(&self) -> impl Iterator<Item = (NodeId, Duration)> {
+        let peers = self.peers.iter().filter(|(_, peer)| !peer.silence.is_suspected());
+        peers.filter_map(|(node, peer)| Some((*node, peer.round_trips.get_mean_sample()?)))
+    }
+
     pub fn get_network_delay(&self) -> Duration {
         self.network_delay
     }

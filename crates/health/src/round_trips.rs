@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use tailfold_protocol::{MonotonicTime, replication::LinkProbe};
 
-use crate::{TICK, packet_loss::PacketLoss};
+use crate::{MeanDelay, TICK, packet_loss::PacketLoss};
 
 const WINDOW_TICKS: usize = 32;
 /// A link's delay is the median of the window, or half of the round trip that this many ticks have
@@ -26,6 +26,9 @@ pub(crate) struct RoundTrips {
     peer_probe: Option<(u8, MonotonicTime)>,
     latest_sample: Duration,
     max_in_tick: Option<Duration>,
+    samples_in_tick: MeanDelay,
+    /// Of the last tick, on a link with heartbeats.
+    mean_sample: Option<Duration>,
     window: [Duration; WINDOW_TICKS],
     sampled_tick_count: usize,
     delay: Option<Duration>,
@@ -54,6 +57,7 @@ impl RoundTrips {
             self.probe_id = self.probe_id.wrapping_add(1);
             self.latest_sample = now.duration_since(sent_at + Duration::from_micros(held_us));
             self.max_in_tick = self.max_in_tick.max(Some(self.latest_sample));
+            self.samples_in_tick.add_sample(self.latest_sample);
         }
     }
 
@@ -68,6 +72,8 @@ impl RoundTrips {
     pub fn tick(&mut self, now: MonotonicTime, has_heartbeats: bool) -> bool {
         let lower_bound = (self.probe_sent_at.filter(|_| has_heartbeats && self.delay.is_some()))
             .map(|sent_at| now.duration_since(sent_at + TICK).max(self.latest_sample));
+        self.mean_sample =
+            self.samples_in_tick.take_mean().filter(|_| has_heartbeats).or(lower_bound);
         let Some(sample) = self.max_in_tick.take().or(lower_bound) else { return false };
         let sample = if self.is_lossy() { sample.max(LOSSY_ROUND_TRIP) } else { sample };
         // A link without heartbeats has few samples, of which two are significant.
@@ -84,6 +90,10 @@ impl RoundTrips {
 
     pub fn is_lossy(&self) -> bool {
         self.is_peer_lossy || self.packet_loss.is_lossy()
+    }
+
+    pub fn get_mean_sample(&self) -> Option<Duration> {
+        self.mean_sample
     }
 
     pub fn get_delay(&self) -> Option<Duration> {

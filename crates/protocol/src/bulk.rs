@@ -20,6 +20,8 @@ use crate::MonotonicTime;
 pub const BULK_CHUNK_BYTES: u64 = 64 << 10;
 /// The rate of a limiter that has been idle.
 pub const INITIAL_BULK_BYTES_PER_SECOND: u64 = 2 << 20;
+/// The least rate of a repair in percent of the write rate that it must overtake, so that it ends.
+pub const FLOOR_PERCENT: u64 = 110;
 /// Unused time is kept for this long, so that a late poll loses no bandwidth.
 const MAX_BURST_DURATION: Duration = Duration::from_millis(4);
 /// A waiting user asks again after this time at the latest, because the rate can rise.
@@ -43,6 +45,8 @@ pub struct BulkDemand {
 #[derive(Debug)]
 struct LimiterState {
     bytes_per_second: u64,
+    /// The part of each user's floor that is granted.
+    floor_share: f64,
     /// The total size of all requested chunks.
     requested_bytes: u64,
     /// The total that the rate has paid for at `updated_at`, in millionths of a byte.
@@ -74,6 +78,7 @@ impl Default for BulkLimiter {
     fn default() -> Self {
         Self(Mutex::new(LimiterState {
             bytes_per_second: INITIAL_BULK_BYTES_PER_SECOND,
+            floor_share: 1.0,
             requested_bytes: 0,
             paid_microbytes: 0,
             updated_at: MonotonicTime::default(),
@@ -87,11 +92,12 @@ impl BulkLimiter {
         self.0.lock().expect("no holder of the lock panics")
     }
 
-    pub fn set_rate(&self, now: MonotonicTime, bytes_per_second: u64) {
+    /// `floor_share`, from 0 to 1, is the part of each user's floor that is granted in addition.
+    pub fn set_rate(&self, now: MonotonicTime, bytes_per_second: u64, floor_share: f64) {
         assert!(bytes_per_second > 0, "bytes_per_second=0 would never grant a chunk");
         let mut state = self.lock_state();
         state.advance_time(now);
-        state.bytes_per_second = bytes_per_second;
+        (state.bytes_per_second, state.floor_share) = (bytes_per_second, floor_share);
     }
 
     pub fn take_demand(&self) -> BulkDemand {
@@ -104,8 +110,9 @@ impl BulkLimiter {
 pub struct BulkTicket {
     /// The total size of the chunks ahead of the pending one.
     position_bytes: Option<u64>,
-    /// The earliest time of the next grant at the user's minimum rate.
-    guaranteed_at: MonotonicTime,
+    /// What the user's floor has accumulated until `floor_updated_at`.
+    floor_credit_bytes: f64,
+    floor_updated_at: Option<MonotonicTime>,
 }
 
 impl BulkTicket {
@@ -133,7 +140,8 @@ impl BulkTicket {
         Err(now + Duration::from_micros(wait_us.min(MAX_POLL_INTERVAL.as_micros()) as u64))
     }
 
-    /// Like [`Self::poll_grant`], but also grants `min_bytes_per_second` outside the limiter's rate.
+    /// Like [`Self::poll_grant`], but also grants a floor of `min_bytes_per_second` outside the
+    /// limiter's rate. A congested node lowers the floors for a bounded time.
     pub fn poll_grant_with_floor(
         &mut self,
         limiter: &BulkLimiter,
@@ -141,18 +149,19 @@ impl BulkTicket {
         size_bytes: u64,
         min_bytes_per_second: u64,
     ) -> Result<(), MonotonicTime> {
-        let Some(duration_us) = (size_bytes * 1_000_000).checked_div(min_bytes_per_second) else {
-            return self.poll_grant(limiter, now, size_bytes);
-        };
-        if now < self.guaranteed_at {
-            let result = self.poll_grant(limiter, now, size_bytes);
-            return result.map_err(|retry_at| retry_at.min(self.guaranteed_at));
+        let rate = min_bytes_per_second as f64 * limiter.lock_state().floor_share;
+        let elapsed = now.duration_since(self.floor_updated_at.replace(now).unwrap_or(now));
+        let max_credit_bytes = size_bytes as f64 + rate * MAX_BURST_DURATION.as_secs_f64();
+        self.floor_credit_bytes =
+            max_credit_bytes.min(self.floor_credit_bytes + rate * elapsed.as_secs_f64());
+        let missing_bytes = size_bytes as f64 - self.floor_credit_bytes;
+        if missing_bytes <= 0.0 {
+            self.floor_credit_bytes = -missing_bytes;
+            return Ok(());
         }
-        // A user that waits for its peer or its disk between chunks keeps that much of its time.
-        let earliest_start_us = now.0.saturating_sub(MAX_POLL_INTERVAL.as_micros() as u64);
-        self.guaranteed_at =
-            MonotonicTime(self.guaranteed_at.0.max(earliest_start_us) + duration_us);
-        Ok(())
+        let floor_wait = Duration::from_micros((missing_bytes / rate * 1e6).ceil() as u64);
+        let floor_at = now + floor_wait.min(MAX_POLL_INTERVAL);
+        self.poll_grant(limiter, now, size_bytes).map_err(|retry_at| retry_at.min(floor_at))
     }
 }
 
@@ -163,7 +172,7 @@ mod tests {
     /// Returns the bytes that each user is granted in 10 s, given its minimum rate.
     fn measure_granted_bytes<const N: usize>(rate: u64, min_rates: [u64; N]) -> [u64; N] {
         let limiter = BulkLimiter::default();
-        limiter.set_rate(MonotonicTime(0), rate);
+        limiter.set_rate(MonotonicTime(0), rate, 1.0);
         let mut users = min_rates.map(|min_rate| (BulkTicket::default(), min_rate, 0));
         let mut now = MonotonicTime(1_000_000);
         while now < MonotonicTime(11_000_000) {
@@ -196,7 +205,7 @@ mod tests {
         assert!(!limiter.take_demand().was_throttled);
         assert_eq!(ticket.poll_grant(&limiter, now, 5), Err(now + MAX_POLL_INTERVAL));
         assert_eq!(limiter.take_demand(), BulkDemand { requested_bytes: 5, was_throttled: true });
-        limiter.set_rate(now, 1 << 30);
+        limiter.set_rate(now, 1 << 30, 1.0);
         assert_eq!(ticket.poll_grant(&limiter, now + Duration::from_millis(1), 5), Ok(()));
     }
 }

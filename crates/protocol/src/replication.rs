@@ -121,6 +121,9 @@ pub struct NodeHealth {
     /// Whether the disk is so full that the WAL has only its reserve left.
     #[serde(default, with = "crate::version::since_v4")]
     pub is_wal_out_of_space: bool,
+    /// The shards that the node leads, on all of its lanes.
+    #[serde(default, with = "crate::version::optional_since_v5")]
+    pub led_shard_count: Option<u32>,
 }
 
 /// A set of log nodes, in which indexes that are equal modulo 64 are indistinguishable.
@@ -378,6 +381,13 @@ pub enum TransferMessage {
     Piece(Bytes),
     Refused {
         reason: String,
+    },
+    /// Since version 5. A part of a piece, which ends with the next `Piece`.
+    PiecePart(Bytes),
+    /// Since version 5. Each side sends it every second, because either can wait for its bulk budget.
+    KeepAlive {
+        /// The rate at which the sender's replica applies entries.
+        write_bytes_per_second: u64,
     },
 }
 

@@ -4,6 +4,7 @@
 mod archive;
 mod cache;
 mod config;
+mod download;
 mod error;
 mod file;
 pub mod fs;
@@ -31,6 +32,7 @@ pub use archive::{
     ObjectUpdate, SourceArchive, Sources,
 };
 pub use config::StoreConfig;
+pub use download::ImportStep;
 pub use error::StorageError;
 pub use file::STORE_FORMAT_VERSION;
 pub use inspect::{FileReport, StoreReport, inspect_store};

@@ -34,25 +34,34 @@ fn create_lagging_group() -> Group {
 }
 
 #[test]
-fn a_follower_catches_up_at_a_limited_rate_beside_live_commits() {
+fn a_follower_that_the_quorum_does_not_need_receives_only_the_granted_chunks() {
     let mut group = create_lagging_group();
     let get_last_index =
         |group: &Group, node| group.get_raft(node).get_log().get_last_position().index.0;
-    for tick in 0.. {
-        let previous_index = get_last_index(&group, 2);
-        commit_entry(&mut group, &[0, 1, 2]);
-        if get_last_index(&group, 2) + 20 >= get_last_index(&group, 0) {
-            return assert!(tick >= 20, "it caught up in {tick} ticks");
-        }
-        assert!(get_last_index(&group, 2) - previous_index <= 8, "in tick {tick}");
-        assert!(tick < 50, "it does not catch up");
+    let start_index = get_last_index(&group, 2);
+    (0..20).for_each(|_| commit_entry(&mut group, &[0, 1, 2]));
+    assert_eq!(get_last_index(&group, 2), start_index);
+    assert!((100_000..101_000).contains(&group.get_raft(0).count_lag_growth_bytes()));
+    let mut chunks = 0..100;
+    while !chunks.is_empty() {
+        group.update_raft(0, |raft| raft.send_bulk_entries(|| chunks.next().is_some()));
+        group.deliver_all(&[0, 1, 2]);
     }
+    // 100 chunks of 64 KiB start 66 entries of 100 KB.
+    assert_eq!(get_last_index(&group, 2), start_index + 66);
+}
+
+#[test]
+fn a_follower_that_the_quorum_needs_catches_up_without_a_grant() {
+    let mut group = create_lagging_group();
+    (0..8).for_each(|_| commit_entry(&mut group, &[0, 2]));
+    let leader = group.get_raft(0);
+    assert_eq!(leader.get_commit_index(), leader.get_log().get_last_position().index);
 }
 
 #[test]
 fn a_resumed_follower_receives_one_probe_and_then_a_bounded_window() {
     let mut group = create_lagging_group();
-    // The rate is unlimited after a whole tick without commits.
     (0..2).for_each(|_| group.run_tick(&[0, 1]));
     group
         .links
@@ -64,6 +73,7 @@ fn a_resumed_follower_receives_one_probe_and_then_a_bounded_window() {
     while group.links.contains_key(&(0, 2)) {
         group.deliver_link((0, 2));
         group.deliver_link((2, 0));
+        group.update_raft(0, |raft| raft.send_bulk_entries(|| true));
         round_sizes_bytes
             .extend(group.links.get(&(0, 2)).map(|messages| count_entry_bytes(messages)));
     }
@@ -115,7 +125,11 @@ fn a_late_acknowledgement_repeats_no_queued_append() {
         if is_rest_lost {
             group.links.remove(&(0, 2));
         }
-        (0..2).for_each(|_| group.run_tick(&[0, 1, 2]));
+        for _ in 0..2 {
+            group.run_tick(&[0, 1, 2]);
+            group.update_raft(0, |raft| raft.send_bulk_entries(|| true));
+            group.deliver_all(&[0, 1, 2]);
+        }
         let [leader, follower] =
             [0, 2].map(|index| group.get_raft(index).get_log().get_last_position());
         assert_eq!(follower, leader, "is_rest_lost={is_rest_lost}");

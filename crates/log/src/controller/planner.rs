@@ -14,9 +14,9 @@ use tailfold_protocol::{
     replication::GroupReport,
 };
 
-/// The number of groups that may be copying data at once.
-const MAX_REPAIR_MOVES: usize = 4;
-const MAX_BALANCING_MOVES: usize = 2;
+/// The replicas that one node may be receiving at once. The nodes' bulk budgets limit their rates, so
+/// this only keeps enough transfers in flight, and lets the first ones complete early.
+const MAX_INCOMING_REPLICAS: usize = 6;
 /// Differences in load are ignored in a cluster whose groups are far below this rate.
 const MIN_MEAN_BYTES_PER_SECOND: f64 = (256 << 10) as f64;
 /// The tolerated differences between two nodes, relative to the mean.
@@ -73,25 +73,21 @@ struct Planner<'a> {
     healthy_nodes: Vec<NodeId>,
     replica_loads: BTreeMap<NodeId, f64>,
     leader_loads: BTreeMap<NodeId, f64>,
+    /// For each node, the groups that are placed on it and in which it has no vote yet.
+    incoming_counts: BTreeMap<NodeId, usize>,
 }
 
 type Move = (GroupId, Vec<NodeId>);
 
 pub fn plan_placement(observation: &Observation<'_>) -> Option<(GroupId, GroupPlacement)> {
     let planner = Planner::new(observation);
-    let moving_count = planner.groups.iter().filter(|group| group.is_moving).count();
     let is_stable = observation.reports.len() > observation.map.shards.len()
         && !observation.has_condition(NodeCondition::Impaired);
-    let can_balance = is_stable && moving_count < MAX_BALANCING_MOVES;
-    let can_move_leaders =
-        is_stable && moving_count == 0 && !observation.has_condition(NodeCondition::DiskFull);
-    // A move to a damaged node may never end, so it must not delay the other repairs.
-    let stalled_count =
-        planner.groups.iter().filter(|group| group.damaged_target_index.is_some()).count();
+    let can_move_leaders = is_stable && !observation.has_condition(NodeCondition::DiskFull);
     let (group, replicas) = (planner.plan_redirection())
-        .or_else(|| planner.plan_repair(moving_count - stalled_count, NodeCondition::Healthy))
-        .or_else(|| planner.plan_repair(moving_count, NodeCondition::Damaged))
-        .or_else(|| can_balance.then(|| planner.plan_replica_move())?)
+        .or_else(|| planner.plan_repair(NodeCondition::Healthy))
+        .or_else(|| planner.plan_repair(NodeCondition::Damaged))
+        .or_else(|| is_stable.then(|| planner.plan_replica_move())?)
         .or_else(|| can_move_leaders.then(|| planner.plan_leader_move())?)?;
     Some((group, GroupPlacement { replicas }))
 }
@@ -132,8 +128,11 @@ impl<'a> Planner<'a> {
         let mut replica_loads: BTreeMap<_, _> =
             conditions.keys().map(|node| (*node, 0.0)).collect();
         let mut leader_loads = replica_loads.clone();
+        let mut incoming_counts = BTreeMap::new();
         for group in &groups {
             for (index, node) in group.replicas.iter().enumerate() {
+                *incoming_counts.entry(*node).or_default() +=
+                    usize::from(!reports[&group.id].voters.contains(node));
                 *replica_loads.entry(*node).or_default() += group.replica_weight;
                 let is_leader = index == 0 && group.id != GroupId::METADATA;
                 *leader_loads.entry(*node).or_default() +=
@@ -143,7 +142,11 @@ impl<'a> Planner<'a> {
         let healthy =
             conditions.iter().filter(|(_, condition)| **condition == NodeCondition::Healthy);
         let healthy_nodes = healthy.map(|(node, _)| *node).collect();
-        Self { observation, groups, healthy_nodes, replica_loads, leader_loads }
+        Self { observation, groups, healthy_nodes, replica_loads, leader_loads, incoming_counts }
+    }
+
+    fn can_receive_replica(&self, node: NodeId) -> bool {
+        self.incoming_counts.get(&node).is_none_or(|count| *count < MAX_INCOMING_REPLICAS)
     }
 
     fn is_leaving(&self, node: NodeId) -> bool {
@@ -207,7 +210,7 @@ impl<'a> Planner<'a> {
         })
     }
 
-    fn plan_repair(&self, moving_count: usize, target_condition: NodeCondition) -> Option<Move> {
+    fn plan_repair(&self, target_condition: NodeCondition) -> Option<Move> {
         let replica_count = usize::from(self.observation.map.replica_count).max(1);
         let repair_group = |group: &Group<'_>| {
             let mut replicas = group.replicas.to_vec();
@@ -215,8 +218,10 @@ impl<'a> Planner<'a> {
             let leaving = (0..replicas.len())
                 .filter(|index| self.is_leaving(replicas[*index]))
                 .min_by_key(|index| !self.is_draining(replicas[*index]));
-            // A move that is under way may be redirected at any time.
-            if !group.is_moving && moving_count >= MAX_REPAIR_MOVES {
+            // A group waits for a busy healthy node rather than use a damaged one.
+            if target_condition == NodeCondition::Damaged
+                && self.select_target(&replicas, None, NodeCondition::Healthy).is_some()
+            {
                 return None;
             } else if replicas.len() > replica_count {
                 // The count changes in one step, because half of four voters can be in one zone.
@@ -248,7 +253,12 @@ impl<'a> Planner<'a> {
                 let staying = replicas.iter().position(|node| !self.is_leaving(*node))?;
                 replicas.swap(0, staying);
             }
-            (replicas != group.replicas).then_some((group.id, replicas))
+            // A move that is under way may be redirected at any time.
+            let may_start = group.is_moving
+                || replicas
+                    .iter()
+                    .all(|node| group.replicas.contains(node) || self.can_receive_replica(*node));
+            (may_start && replicas != group.replicas).then_some((group.id, replicas))
         };
         self.groups.iter().find_map(repair_group)
     }
@@ -279,6 +289,7 @@ impl<'a> Planner<'a> {
                 }
                 let target =
                     self.select_target(group.replicas, Some(source), NodeCondition::Healthy)?;
+                self.can_receive_replica(target).then_some(())?;
                 let count_peers = |node| self.count_zone_peers(group.replicas, node, source);
                 let gain = match count_peers(target).cmp(&count_peers(source)) {
                     std::cmp::Ordering::Less => f64::MAX,
@@ -302,7 +313,8 @@ impl<'a> Planner<'a> {
     }
 
     fn plan_leader_move(&self) -> Option<Move> {
-        let shards = self.groups.iter().filter(|group| group.id != GroupId::METADATA);
+        let shards =
+            self.groups.iter().filter(|group| group.id != GroupId::METADATA && !group.is_moving);
         let moves = shards.flat_map(|group| {
             let followers = group.replicas.iter().enumerate().skip(1);
             followers.filter(|(_, node)| !self.is_leaving(**node)).filter_map(|(index, &target)| {

@@ -1,20 +1,26 @@
 //! The sending side of checkpoint transfers. A peer has one request outstanding per connection.
+//!
+//! A piece takes the bulk budget of the disk before it is read, and that of the network for each part.
 
 use std::{collections::BTreeMap, time::Duration};
 
 use bytes::Bytes;
 use tailfold_protocol::{
     ConnectionId, GroupId, MonotonicTime,
-    machine::{Executor, JobClass, Network, SegmentCounts},
+    bulk::{BULK_CHUNK_BYTES, BulkBudget},
+    machine::{JobClass, Network},
     message::Message,
     replication::{ReplicationMessage, TransferMessage},
 };
 use tailfold_storage::{CheckpointExport, PieceId, StorageError};
 
-use super::pending_job::PendingJob;
-use crate::{lane_io::Peers, replica::Replica};
+use super::{copy_pacing::CopyPacing, pending_job::PendingJob};
+use crate::{
+    lane_io::{LaneInfo, Peers},
+    replica::Replica,
+};
 
-/// An export pins files, so it is dropped when its peer neither asks nor accepts data.
+/// An export pins files, so it is dropped when its peer sends nothing.
 const IDLE_TIMEOUT: Duration = Duration::from_secs(30);
 /// Small, so that ordinary manifests take the same path as those that exceed a frame.
 const MANIFEST_PART_BYTES: usize = 4 << 10;
@@ -35,12 +41,75 @@ fn send_manifest(network: &mut dyn Network, connection: ConnectionId, mut manife
     }
 }
 
+enum Stage {
+    Idle,
+    Requested(PieceId),
+    Reading(PendingJob<Result<Bytes, StorageError>>),
+    /// Holds the remainder of the piece.
+    Sending(Bytes),
+}
+
 struct Export {
+    group: GroupId,
     checkpoint: CheckpointExport,
-    read: Option<PendingJob<Result<Bytes, StorageError>>>,
+    stage: Stage,
+    pacing: CopyPacing,
     expires_at: MonotonicTime,
-    /// The TCP segments that the connection had sent when the export was last due to expire.
-    sent_segment_count: u32,
+}
+
+impl Export {
+    /// Returns when to continue, if the export waits for the bulk budget.
+    fn advance_stage(
+        &mut self,
+        lane: &LaneInfo,
+        network: &mut dyn Network,
+        connection: ConnectionId,
+    ) -> Result<(), MonotonicTime> {
+        let (budget, now): (&BulkBudget, _) =
+            (lane.node.storage.get_bulk_budget(), lane.now.monotonic);
+        loop {
+            self.stage = match &mut self.stage {
+                Stage::Idle => return Ok(()),
+                &mut Stage::Requested(piece) => {
+                    let checkpoint = self.checkpoint.clone();
+                    self.pacing.acquire_disk_bytes(
+                        budget,
+                        now,
+                        checkpoint.get_piece_size_bytes(piece),
+                    )?;
+                    let read = move || checkpoint.read_piece(piece);
+                    Stage::Reading(PendingJob::spawn(&*lane.executor, JobClass::Background, read))
+                }
+                Stage::Reading(job) => match job.take_result() {
+                    None => return Ok(()),
+                    Some(Ok(data)) => Stage::Sending(data),
+                    Some(Err(error)) => {
+                        let reply = TransferMessage::Refused { reason: error.to_string() };
+                        send_transfer_message(network, connection, reply);
+                        Stage::Idle
+                    }
+                },
+                Stage::Sending(remainder) => {
+                    let size_bytes = match self.pacing.is_peer_paced() {
+                        true => remainder.len().min(BULK_CHUNK_BYTES as usize),
+                        false => remainder.len(),
+                    };
+                    self.pacing.acquire_network_bytes(budget, now, size_bytes as u64)?;
+                    let data = remainder.split_to(size_bytes);
+                    if !remainder.is_empty() {
+                        send_transfer_message(
+                            network,
+                            connection,
+                            TransferMessage::PiecePart(data),
+                        );
+                        continue;
+                    }
+                    send_transfer_message(network, connection, TransferMessage::Piece(data));
+                    Stage::Idle
+                }
+            };
+        }
+    }
 }
 
 #[derive(Default)]
@@ -52,7 +121,7 @@ impl Exports {
     pub fn handle_request(
         &mut self,
         now: MonotonicTime,
-        (executor, peers): (&dyn Executor, &mut Peers),
+        peers: &mut Peers,
         network: &mut dyn Network,
         replicas: &mut BTreeMap<GroupId, Replica>,
         connection: ConnectionId,
@@ -69,7 +138,13 @@ impl Exports {
                         let manifest = checkpoint.encode_manifest().into();
                         self.exports.insert(
                             connection,
-                            Export { checkpoint, read: None, expires_at, sent_segment_count: 0 },
+                            Export {
+                                group,
+                                checkpoint,
+                                stage: Stage::Idle,
+                                pacing: CopyPacing::default(),
+                                expires_at,
+                            },
                         );
                         return send_manifest(network, connection, manifest);
                     }
@@ -81,11 +156,12 @@ impl Exports {
                 }
             }
             (TransferMessage::ReadPiece { file_index, piece_index }, Some(export)) => {
-                let checkpoint = export.checkpoint.clone();
-                let read = move || checkpoint.read_piece(PieceId { file_index, piece_index });
-                export.read = Some(PendingJob::spawn(executor, JobClass::Background, read));
+                export.stage = Stage::Requested(PieceId { file_index, piece_index });
                 export.expires_at = expires_at;
                 return;
+            }
+            (TransferMessage::KeepAlive { .. }, export) => {
+                return export.into_iter().for_each(|export| export.expires_at = expires_at);
             }
             _ => TransferMessage::Refused { reason: "no transfer is in progress".into() },
         };
@@ -96,24 +172,25 @@ impl Exports {
         self.exports.remove(&connection);
     }
 
-    pub fn poll(&mut self, now: MonotonicTime, network: &mut dyn Network) {
-        self.exports.retain(|connection, export| {
-            if let Some(result) = PendingJob::take_finished(&mut export.read) {
-                let reply = result.map_or_else(
-                    |error| TransferMessage::Refused { reason: error.to_string() },
-                    TransferMessage::Piece,
-                );
-                send_transfer_message(network, *connection, reply);
+    /// Returns the next deadline, unless a tick suffices.
+    pub fn poll(
+        &mut self,
+        lane: &LaneInfo,
+        network: &mut dyn Network,
+        replicas: &BTreeMap<GroupId, Replica>,
+    ) -> Option<MonotonicTime> {
+        let now = lane.now.monotonic;
+        self.exports.retain(|_, export| now < export.expires_at);
+        let retry_times = self.exports.iter_mut().filter_map(|(connection, export)| {
+            let write_rate =
+                replicas.get(&export.group).map_or(0, Replica::get_write_bytes_per_second);
+            export.pacing.set_write_rate(write_rate);
+            // The peer leaves a source whose disk hangs.
+            if !matches!(export.stage, Stage::Reading(_)) {
+                export.pacing.poll_connection(now, network, *connection);
             }
-            // On a slow link, the kernel can still be sending the last piece.
-            if now >= export.expires_at
-                && let Some(SegmentCounts { sent_count, .. }) =
-                    network.read_segment_counts(*connection)
-                && sent_count != export.sent_segment_count
-            {
-                (export.expires_at, export.sent_segment_count) = (now + IDLE_TIMEOUT, sent_count);
-            }
-            now < export.expires_at
+            export.advance_stage(lane, network, *connection).err()
         });
+        retry_times.min()
     }
 }

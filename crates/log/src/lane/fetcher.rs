@@ -1,39 +1,29 @@
 //! The receiving side of checkpoint transfers, for catch-up and for repair.
 //!
-//! Each transfer has a connection of its own and requests one piece at a time, and the transfers
-//! of a lane share a rate limit, so heartbeats and entries never wait behind them. The store
-//! requests only the files that it lacks. After a failure the next attempt uses the next peer.
-//!
-//! A source first has a fixed time for each reply, so that a faster one replaces it. Once every source
-//! has failed, the slow link is probably this node's, and a transfer lasts while its bytes arrive.
-//! Transfers whose pieces have timed out also share a limit for the whole node, because many
-//! connections on a slow link lose so many packets that some receive nothing.
-//!
-//! While a reply is overdue, a hedged transfer asks another source within the fixed time, because
-//! that source can have recovered. The first transfer to complete cancels the other.
+//! Each transfer has a connection of its own and requests one piece at a time, within the node's bulk
+//! budget. The store requests only what it lacks, and keeps what an interrupted transfer has received.
+//! A transfer therefore simply ends when its source is silent or slow, and the next one asks another.
 //!
 //! A replica that cannot continue accepts a peer's damaged files, but only after it has asked every
 //! other reachable peer for intact ones.
 
 use std::{
     collections::{BTreeMap, BTreeSet},
-    sync::{
-        Arc,
-        atomic::{AtomicUsize, Ordering},
-    },
     time::Duration,
 };
 
+use bytes::Bytes;
 use tailfold_health::PeerView;
 use tailfold_protocol::{
     ConnectionId, GroupId, LogIndex, MonotonicTime, NodeId, Role,
     machine::{JobClass, Network},
     replication::TransferMessage,
+    time::select_earliest,
 };
 use tailfold_shard_state::WorkloadTable;
-use tailfold_storage::{CheckpointImport, LoadedImport, PieceId, StorageError};
+use tailfold_storage::{CheckpointImport, ImportStep, LoadedImport, PieceId, StorageError};
 
-use super::{exports::send_transfer_message, pending_job::PendingJob};
+use super::{copy_pacing::CopyPacing, exports::send_transfer_message, pending_job::PendingJob};
 use crate::{
     lane_io::{LaneInfo, Peers, ServiceIo},
     node::NodeError,
@@ -42,7 +32,10 @@ use crate::{
 
 /// Several, so that a short catch-up does not wait for the copy of a whole replica.
 const MAX_CONCURRENT_FETCHES: usize = 4;
+/// The longest wait for the source's next message. A source whose whole piece takes longer is slow.
 const REPLY_TIMEOUT: Duration = Duration::from_secs(5);
+/// A transfer leaves a slow source only for one that has been neither slow nor silent in this time.
+const SOURCE_FAILURE_MEMORY: Duration = Duration::from_secs(30);
 /// The delay before asking again a peer that is still writing the checkpoint.
 const NOT_READY_DELAY: Duration = Duration::from_millis(50);
 const RETRY_DELAY: Duration = Duration::from_millis(200);
@@ -54,33 +47,14 @@ enum Stage {
     AwaitingManifest(Vec<u8>),
     /// Requests the next piece, or completes the import.
     Ready(CheckpointImport),
-    AwaitingPiece(CheckpointImport, PieceId),
+    /// Holds the parts that have arrived.
+    AwaitingPiece(CheckpointImport, PieceId, Vec<u8>),
+    /// Waits for the disk's budget.
+    Received(CheckpointImport, PieceId, Bytes),
     Writing(PendingJob<Result<CheckpointImport, StorageError>>),
     Loading(PendingJob<Result<(LoadedImport, WorkloadTable), StorageError>>),
     Completed,
     Failed(String),
-}
-
-/// One more for a hedged transfer, which slow transfers would otherwise exclude.
-fn get_fetch_limit(is_hedged: bool) -> usize {
-    MAX_CONCURRENT_FETCHES + usize::from(is_hedged)
-}
-
-/// One of a node's limited number of transfers that follow the timeout of a piece.
-struct SlowFetchPermit(Arc<AtomicUsize>);
-
-impl SlowFetchPermit {
-    fn try_acquire(fetch_count: &Arc<AtomicUsize>, is_hedged: bool) -> Option<Self> {
-        let increment = |count| (count < get_fetch_limit(is_hedged)).then_some(count + 1);
-        fetch_count.fetch_update(Ordering::Relaxed, Ordering::Relaxed, increment).ok()?;
-        Some(Self(fetch_count.clone()))
-    }
-}
-
-impl Drop for SlowFetchPermit {
-    fn drop(&mut self) {
-        self.0.fetch_sub(1, Ordering::Relaxed);
-    }
 }
 
 struct Fetch {
@@ -91,24 +65,14 @@ struct Fetch {
     accepts_damage: bool,
     connection: ConnectionId,
     stage: Stage,
-    started_at: MonotonicTime,
-    /// The end of the fixed time for the current reply.
+    pacing: CopyPacing,
+    /// For the source's next message, while a reply is due.
     deadline: MonotonicTime,
-    /// Replaces `deadline` if it is later. Received bytes extend it, unless the transfer `is_hedged`.
-    progress_deadline: MonotonicTime,
-    /// Whether it started beside an overdue transfer of its group.
-    is_hedged: bool,
-    /// The bytes that `connection` had received at the last poll.
-    received_bytes: u64,
-    _permit: Option<SlowFetchPermit>,
-}
-
-impl Fetch {
-    /// Returns whether the transfer continues only because its bytes are arriving.
-    fn is_overdue(&self, now: MonotonicTime) -> bool {
-        matches!(self.stage, Stage::AwaitingManifest(_) | Stage::AwaitingPiece(..))
-            && (self.deadline..self.progress_deadline).contains(&now)
-    }
+    piece_requested_at: MonotonicTime,
+    /// Whether the last piece took longer than [`REPLY_TIMEOUT`].
+    is_source_slow: bool,
+    /// When to continue, if the last poll found no budget.
+    retry_at: Option<MonotonicTime>,
 }
 
 /// The failed transfers since a replica began to need a checkpoint.
@@ -118,7 +82,6 @@ struct Attempts {
     failure_times: BTreeMap<NodeId, MonotonicTime>,
     /// The sources that have sent a damaged file.
     damaged_sources: BTreeSet<NodeId>,
-    has_piece_timeout: bool,
     next_start_at: MonotonicTime,
 }
 
@@ -128,13 +91,12 @@ impl Attempts {
     }
 
     /// Returns the reachable source whose last failure is the oldest, and whether `replica` accepts
-    /// damaged files from it. Excludes `current_source`, whose transfer can still yield intact files.
+    /// damaged files from it.
     fn select_source(
         &self,
         lane: &LaneInfo,
         peers: &mut Peers,
         replica: &mut Replica,
-        current_source: Option<NodeId>,
     ) -> Option<(NodeId, bool)> {
         let mut sources = replica.list_checkpoint_sources();
         if replica.needs_replacement() && !self.damaged_sources.is_empty() {
@@ -143,7 +105,7 @@ impl Attempts {
             sources.extend(nodes.filter(|node| *node != lane.get_node_id()));
             sources.iter().for_each(|node| peers.require_link(*node));
         }
-        sources.retain(|node| peers.get_health(*node).is_some() && Some(*node) != current_source);
+        sources.retain(|node| peers.get_health(*node).is_some());
         let source = *sources.iter().min_by_key(|node| self.failure_times.get(node))?;
         // A voter with one reachable peer can be needed for the majority, and does not copy twice.
         let is_last_source = self.damaged_sources.contains(&source)
@@ -152,18 +114,28 @@ impl Attempts {
         let is_settled = replica.get_raft().get_next_committed_entry().is_none()
             && !replica.get_store().is_flushing();
         let accepts_damage = replica.needs_replacement()
-            && current_source.is_none()
             && (replica.get_store().has_damage() || (is_settled && is_last_source));
         Some((source, accepts_damage))
+    }
+
+    /// Returns whether a reachable source other than `source` has not failed recently.
+    fn has_alternative(&self, io: &ServiceIo<'_>, replica: &Replica, source: NodeId) -> bool {
+        let has_failed = |node| {
+            let failed_at = self.failure_times.get(&node);
+            failed_at.is_some_and(|time| io.lane.now.monotonic < *time + SOURCE_FAILURE_MEMORY)
+        };
+        let mut sources = replica.list_checkpoint_sources().into_iter();
+        sources
+            .any(|node| node != source && io.peers.get_health(node).is_some() && !has_failed(node))
     }
 }
 
 #[derive(Default)]
 pub struct Fetcher {
-    /// At most two for each group.
+    /// At most one for each group.
     fetches: BTreeMap<ConnectionId, Fetch>,
     attempts: BTreeMap<GroupId, Attempts>,
-    /// The earliest time at which the rate limit permits another request.
+    /// The earliest time at which `transfer_bytes_per_second` permits another request.
     resume_at: MonotonicTime,
 }
 
@@ -198,46 +170,21 @@ impl Fetcher {
         let now = lane.now.monotonic;
         let needs = replicas.iter_mut().filter_map(|(group, replica)| {
             let attempts = self.attempts.entry(*group).or_default();
-            let mut fetches = self.fetches.values().filter(|fetch| fetch.group == *group);
-            let current = fetches.next();
-            if fetches.next().is_some() || current.is_some_and(|fetch| !fetch.is_overdue(now)) {
+            if self.fetches.values().any(|fetch| fetch.group == *group) {
                 return None;
             }
             let Some(min_index) = replica.get_needed_checkpoint_index() else {
                 attempts.clear_failures();
                 return None;
             };
-            let current_source = current.map(|fetch| fetch.source);
-            let (source, accepts_damage) =
-                attempts.select_source(lane, peers, replica, current_source)?;
-            // The interval between a source's hedged transfers doubles, so that few of them share
-            // the link if it is this node's that is slow.
-            let hedge_at = current.map(|fetch| {
-                let failed_at = attempts.failure_times.get(&source).copied().unwrap_or_default();
-                failed_at + failed_at.duration_since(fetch.started_at)
-            });
-            Some((
-                hedge_at.unwrap_or(attempts.next_start_at),
-                *group,
-                min_index,
-                accepts_damage,
-                current.is_some(),
-                lane.map.get_target(source, lane.id)?,
-            ))
+            let (source, accepts_damage) = attempts.select_source(lane, peers, replica)?;
+            let target = lane.map.get_target(source, lane.id)?;
+            Some((attempts.next_start_at, *group, min_index, accepts_damage, target))
         });
         let mut needs: Vec<_> = needs.filter(|(start_at, ..)| *start_at <= now).collect();
         needs.sort_by_key(|(start_at, ..)| *start_at);
-        for (_, group, min_index, accepts_damage, is_hedged, target) in needs {
-            if self.fetches.len() >= get_fetch_limit(is_hedged) {
-                continue;
-            }
-            let is_slow = is_hedged || self.attempts[&group].has_piece_timeout;
-            let permit = is_slow
-                .then(|| SlowFetchPermit::try_acquire(&lane.node.slow_fetch_count, is_hedged))
-                .flatten();
-            if is_slow && permit.is_none() {
-                continue;
-            }
+        needs.truncate(MAX_CONCURRENT_FETCHES - self.fetches.len());
+        for (_, group, min_index, accepts_damage, target) in needs {
             tracing::debug!(%group, %min_index, source = %target.node, "fetching a checkpoint");
             let (connection, stage) = (network.connect(&target), Stage::Starting(now));
             let deadline = now + REPLY_TIMEOUT;
@@ -249,12 +196,11 @@ impl Fetcher {
                 accepts_damage,
                 connection,
                 stage,
-                started_at: now,
+                pacing: CopyPacing::default(),
                 deadline,
-                progress_deadline: deadline,
-                is_hedged,
-                received_bytes: 0,
-                _permit: permit,
+                piece_requested_at: now,
+                is_source_slow: false,
+                retry_at: None,
             };
             self.fetches.insert(connection, fetch);
         }
@@ -268,9 +214,22 @@ impl Fetcher {
         reply: TransferMessage,
     ) {
         let Some(fetch) = self.fetches.get_mut(&connection) else { return };
+        let now = lane.now.monotonic;
+        // `NotReady` replies are no progress.
+        if !matches!(reply, TransferMessage::NotReady) {
+            fetch.deadline = now + REPLY_TIMEOUT;
+        }
+        if let TransferMessage::Piece(data) | TransferMessage::PiecePart(data) = &reply {
+            let size_bytes = data.len() as u64;
+            metrics::counter!("tailfold_checkpoint_bytes_fetched_total").increment(size_bytes);
+        }
         fetch.stage = match (std::mem::replace(&mut fetch.stage, Stage::Completed), reply) {
+            (stage, TransferMessage::KeepAlive { write_bytes_per_second }) => {
+                fetch.pacing.set_write_rate(write_bytes_per_second);
+                stage
+            }
             (Stage::AwaitingManifest(_), TransferMessage::NotReady) => {
-                Stage::Starting(lane.now.monotonic + NOT_READY_DELAY)
+                Stage::Starting(now + NOT_READY_DELAY)
             }
             (
                 Stage::AwaitingManifest(mut manifest),
@@ -289,14 +248,14 @@ impl Fetcher {
                     Stage::AwaitingManifest(manifest)
                 }
             }
-            (Stage::AwaitingPiece(mut import, piece), TransferMessage::Piece(data)) => {
-                let size_bytes = data.len() as u64;
-                metrics::counter!("tailfold_checkpoint_bytes_fetched_total").increment(size_bytes);
-                let rate = lane.get_config().transfer_bytes_per_second.max(1);
-                self.resume_at =
-                    self.resume_at + Duration::from_micros(size_bytes * 1_000_000 / rate);
-                let write = move || import.write_piece(piece, &data).map(|()| import);
-                Stage::Writing(PendingJob::spawn(&*lane.executor, JobClass::Background, write))
+            (Stage::AwaitingPiece(import, piece, mut parts), TransferMessage::PiecePart(data)) => {
+                parts.extend_from_slice(&data);
+                Stage::AwaitingPiece(import, piece, parts)
+            }
+            (Stage::AwaitingPiece(import, piece, mut parts), TransferMessage::Piece(data)) => {
+                parts.extend_from_slice(&data);
+                fetch.is_source_slow = now >= fetch.piece_requested_at + REPLY_TIMEOUT;
+                Stage::Received(import, piece, parts.into())
             }
             (_, TransferMessage::Refused { reason }) => Stage::Failed(reason),
             _ => Stage::Failed("the peer sent an unexpected reply".into()),
@@ -314,24 +273,14 @@ impl Fetcher {
             let Some(mut fetch) = self.fetches.remove(&connection) else { continue };
             let group = fetch.group;
             let replica = replicas.get_mut(&group).expect("a removal cancels the fetch");
-            let received_bytes = io.network.get_received_bytes(fetch.connection);
-            let is_retry = (self.attempts.get(&group))
-                .is_some_and(|attempts| attempts.failure_times.contains_key(&fetch.source));
-            // `NotReady` replies are no progress.
-            if std::mem::replace(&mut fetch.received_bytes, received_bytes) != received_bytes
-                && is_retry
-                && !fetch.is_hedged
-                && !matches!(fetch.stage, Stage::Starting(_))
-            {
-                fetch.progress_deadline = now + REPLY_TIMEOUT;
-            }
+            fetch.pacing.poll_connection(now, io.network, connection);
+            fetch.retry_at = None;
             let stage = std::mem::replace(&mut fetch.stage, Stage::Completed);
             fetch.stage = self.advance_stage(io, (group, replica), &mut fetch, stage)?;
             let attempts = self.attempts.entry(group).or_default();
             match &fetch.stage {
                 Stage::Completed => {
                     *attempts = Attempts { next_start_at: now, ..Attempts::default() };
-                    self.cancel_fetch(io.network, group);
                 }
                 Stage::Failed(reason) => {
                     tracing::info!(%group, reason, "a checkpoint transfer failed and will be retried");
@@ -345,9 +294,7 @@ impl Fetcher {
             }
             io.network.close(fetch.connection);
         }
-        let is_throttled =
-            self.fetches.values().any(|fetch| matches!(fetch.stage, Stage::Ready(_)));
-        Ok(is_throttled.then_some(self.resume_at))
+        Ok(self.fetches.values().map(|fetch| fetch.retry_at).fold(None, select_earliest))
     }
 
     fn advance_stage(
@@ -359,8 +306,18 @@ impl Fetcher {
     ) -> Result<Stage, NodeError> {
         let (lane, now) = (io.lane, io.lane.now.monotonic);
         Ok(match stage {
+            Stage::Received(mut import, piece, data) => {
+                let budget = lane.node.storage.get_bulk_budget();
+                fetch.retry_at =
+                    fetch.pacing.acquire_disk_bytes(budget, now, data.len() as u64).err();
+                if fetch.retry_at.is_some() {
+                    return Ok(Stage::Received(import, piece, data));
+                }
+                let write = move || import.write_piece(piece, &data).map(|()| import);
+                Stage::Writing(PendingJob::spawn(&*lane.executor, JobClass::Background, write))
+            }
             Stage::Writing(job) => match job.take_result() {
-                Some(Ok(import)) => Stage::Ready(import),
+                Some(Ok(import)) => self.start_next_step(io, replica, fetch, import),
                 Some(Err(error)) if error.is_fatal() => return Err(error.into()),
                 Some(Err(error)) => {
                     if matches!(error, StorageError::Corrupt { .. }) {
@@ -374,36 +331,14 @@ impl Fetcher {
                 }
                 None => Stage::Writing(job),
             },
-            Stage::Ready(import) => match import.list_missing_pieces(1).pop() {
-                Some(_) if now < self.resume_at => Stage::Ready(import),
-                Some(piece @ PieceId { file_index, piece_index }) => {
-                    let request = TransferMessage::ReadPiece { file_index, piece_index };
-                    send_transfer_message(io.network, fetch.connection, request);
-                    (self.resume_at, fetch.deadline) = (now, now + REPLY_TIMEOUT);
-                    Stage::AwaitingPiece(import, piece)
-                }
-                None if replica.needs_replacement() => {
-                    let load = move || load_workloads(import);
-                    Stage::Loading(PendingJob::spawn(&*lane.executor, JobClass::Foreground, load))
-                }
-                None => {
-                    let store = replica.get_store();
-                    select_final_stage(
-                        store.get_corruption().is_some() && store.repair_files(import),
-                    )
-                }
-            },
+            Stage::Ready(import) => self.start_next_step(io, replica, fetch, import),
             Stage::Loading(job) => match job.take_result() {
                 Some(Ok(loaded)) => select_final_stage(replica.install_import(io, loaded)?),
                 Some(Err(error)) => Stage::Failed(error.to_string()),
                 None => Stage::Loading(job),
             },
             stage @ Stage::Failed(_) => stage,
-            stage if now >= fetch.deadline.max(fetch.progress_deadline) => {
-                self.attempts.entry(group).or_default().has_piece_timeout |=
-                    matches!(stage, Stage::AwaitingPiece(..));
-                Stage::Failed("the peer did not reply in time".into())
-            }
+            _ if now >= fetch.deadline => Stage::Failed("the peer did not reply in time".into()),
             Stage::Starting(start_at) if now >= start_at => {
                 let request = TransferMessage::Begin { group, min_index: fetch.min_index };
                 send_transfer_message(io.network, fetch.connection, request);
@@ -411,6 +346,63 @@ impl Fetcher {
             }
             stage => stage,
         })
+    }
+
+    fn start_next_step(
+        &mut self,
+        io: &mut ServiceIo<'_>,
+        replica: &mut Replica,
+        fetch: &mut Fetch,
+        mut import: CheckpointImport,
+    ) -> Stage {
+        let (lane, now) = (io.lane, io.lane.now.monotonic);
+        let budget = lane.node.storage.get_bulk_budget();
+        let step = import.get_next_step();
+        let grant = match step {
+            ImportStep::WritePiece { .. }
+                if std::mem::take(&mut fetch.is_source_slow)
+                    && self.attempts[&fetch.group].has_alternative(io, replica, fetch.source) =>
+            {
+                return Stage::Failed("the peer is slow".into());
+            }
+            ImportStep::WritePiece { .. } if now < self.resume_at => Err(self.resume_at),
+            ImportStep::WritePiece { size_bytes, .. } => {
+                fetch.pacing.acquire_network_bytes(budget, now, size_bytes)
+            }
+            ImportStep::ReadStagedFiles { size_bytes } => {
+                fetch.pacing.acquire_disk_bytes(budget, now, size_bytes)
+            }
+            ImportStep::Complete => Ok(()),
+        };
+        fetch.retry_at = grant.err();
+        match step {
+            _ if grant.is_err() => Stage::Ready(import),
+            ImportStep::ReadStagedFiles { .. } => {
+                let read = move || import.read_staged_files().map(|()| import);
+                Stage::Writing(PendingJob::spawn(&*lane.executor, JobClass::Background, read))
+            }
+            ImportStep::WritePiece {
+                piece: piece @ PieceId { file_index, piece_index },
+                size_bytes,
+            } => {
+                let request = TransferMessage::ReadPiece { file_index, piece_index };
+                send_transfer_message(io.network, fetch.connection, request);
+                if let Some(rate) = lane.get_config().transfer_bytes_per_second {
+                    self.resume_at =
+                        now + Duration::from_micros(size_bytes * 1_000_000 / rate.max(1));
+                }
+                (fetch.piece_requested_at, fetch.deadline) = (now, now + REPLY_TIMEOUT);
+                Stage::AwaitingPiece(import, piece, Vec::with_capacity(size_bytes as usize))
+            }
+            ImportStep::Complete if replica.needs_replacement() => {
+                let load = move || load_workloads(import);
+                Stage::Loading(PendingJob::spawn(&*lane.executor, JobClass::Foreground, load))
+            }
+            ImportStep::Complete => {
+                let store = replica.get_store();
+                select_final_stage(store.get_corruption().is_some() && store.repair_files(import))
+            }
+        }
     }
 }
 
@@ -425,23 +417,5 @@ fn select_final_stage(is_import_used: bool) -> Stage {
     match is_import_used {
         true => Stage::Completed,
         false => Stage::Failed("the checkpoint no longer fits the local state".into()),
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn a_slow_fetch_waits_for_a_permit_of_the_node() {
-        let fetch_count = Arc::default();
-        let acquire_permit = || SlowFetchPermit::try_acquire(&fetch_count, false);
-        let mut permits = Vec::from_iter(std::iter::from_fn(acquire_permit).take(100));
-        assert_eq!(permits.len(), MAX_CONCURRENT_FETCHES);
-        let hedged_permit = SlowFetchPermit::try_acquire(&fetch_count, true).unwrap();
-        assert!(SlowFetchPermit::try_acquire(&fetch_count, true).is_none());
-        drop(hedged_permit);
-        permits.pop();
-        assert!(acquire_permit().is_some());
     }
 }

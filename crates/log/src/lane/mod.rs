@@ -12,6 +12,8 @@
 //!
 //! A lane that fails stops at once and sends nothing more.
 
+mod bulk_traffic;
+mod copy_pacing;
 mod exports;
 mod fetcher;
 mod hosting;
@@ -53,6 +55,7 @@ pub struct Lane {
     hosting: Hosting,
     fetcher: Fetcher,
     exports: Exports,
+    bulk_traffic: bulk_traffic::BulkTraffic,
     tasks: NodeTasks,
     controller: Controller,
     versions: NodeVersions,
@@ -89,7 +92,7 @@ impl Lane {
             self.tick(network)?;
         }
         let failure_deadline = self.detect_failures();
-        self.exports.poll(now, network);
+        let export_deadline = self.exports.poll(&self.state.info, network, &self.replicas);
         let fetch_deadline =
             self.fetcher.poll(&mut self.state.lend_io(network), &mut self.replicas)?;
         let leader_deadline = self.poll_services(network, true)?;
@@ -107,6 +110,7 @@ impl Lane {
             .min();
         let deadlines = [
             failure_deadline,
+            export_deadline,
             fetch_deadline,
             leader_deadline,
             replication_deadline,
@@ -145,6 +149,7 @@ impl Lane {
             write_latency: lane.writes.get_latency(lane.info.now.monotonic),
             is_disk_full: lane.info.node.is_disk_full(),
             is_wal_out_of_space: lane.info.node.is_wal_out_of_space(),
+            led_shard_count: Some(lane.info.node.led_shards.get_count()),
             is_stopping: lane.info.is_stopping,
             is_catching_up: lane.info.node.is_catching_up(lane.info.now.monotonic),
             is_cut_off_from_agents: self.replicas.values().any(Replica::is_cut_off),
@@ -217,6 +222,7 @@ impl Lane {
             lane.proposal_interval.estimate_queueing_delay(),
         );
         self.fetcher.start_fetches(&lane.info, &mut lane.peers, network, &mut self.replicas);
+        self.bulk_traffic.tick(lane, &self.replicas);
         if self.tick_count.is_multiple_of(TICKS_PER_SECOND / 4) {
             self.remove_private_forks(network);
             self.run_periodic_checks();
@@ -298,12 +304,14 @@ impl Lane {
         Ok(deadline)
     }
 
-    /// Returns the latest time for the leaders' output, if that is delayed.
+    /// Returns the latest time for the leaders' output, if that is delayed or waits for the bulk budget.
     fn flush_output(&mut self, network: &mut dyn Network) -> Option<MonotonicTime> {
         let lane = &mut self.state;
         let deadline = lane
             .replication_delay
             .poll(lane.info.now.monotonic, lane.proposal_interval.get_interval());
+        let deadline_or_retry =
+            deadline.or_else(|| self.bulk_traffic.send_entries(&lane.info, &mut self.replicas));
         for replica in self.replicas.values_mut() {
             if deadline.is_none() || !replica.get_raft().is_leader() {
                 replica.flush_output(&lane.info, &mut lane.peers, &mut lane.writes);
@@ -320,7 +328,7 @@ impl Lane {
         if self.replicas.values().any(has_follower_work) {
             network.flush();
         }
-        deadline
+        deadline_or_retry
     }
 }
 

@@ -210,7 +210,7 @@ impl Lane {
                 }
                 None => self.exports.handle_request(
                     lane.info.now.monotonic,
-                    (&*lane.info.executor, &mut lane.peers),
+                    &mut lane.peers,
                     network,
                     &mut self.replicas,
                     connection,

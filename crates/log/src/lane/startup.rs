@@ -69,6 +69,7 @@ impl Lane {
             hosting: Default::default(),
             fetcher: Default::default(),
             exports: Default::default(),
+            bulk_traffic: Default::default(),
             tasks: Default::default(),
             controller: Default::default(),
             versions: Default::default(),

@@ -6,6 +6,7 @@
 use std::{collections::VecDeque, time::Duration};
 
 use tailfold_consensus::WriteReceipt;
+use tailfold_health::MeanDelay;
 use tailfold_protocol::{GroupId, MonotonicTime, NodeId, replication::GroupMessage};
 use tailfold_storage::wal::{Record, Ticket, WalError, WalWriter};
 
@@ -27,6 +28,7 @@ pub struct WriteQueue {
     initial_ticket: Option<Ticket>,
     average_latency: Duration,
     peak_latency: Duration,
+    tick_latency: MeanDelay,
     latency_histogram: metrics::Histogram,
 }
 
@@ -41,6 +43,7 @@ impl WriteQueue {
             initial_ticket: None,
             average_latency: Duration::ZERO,
             peak_latency: Duration::ZERO,
+            tick_latency: MeanDelay::default(),
             latency_histogram: metrics::histogram!("tailfold_wal_sync_seconds"),
         }
     }
@@ -95,7 +98,7 @@ impl WriteQueue {
             self.latency_histogram.record(latency);
             self.average_latency = (self.average_latency * 3 + latency) / 4;
             self.peak_latency = self.peak_latency.max(latency);
-
+            self.tick_latency.add_sample(latency);
             result.writes.append(&mut completion.writes);
             result.messages.append(&mut completion.messages);
         }
@@ -114,6 +117,13 @@ impl WriteQueue {
     pub fn get_latency(&self, now: MonotonicTime) -> Duration {
         let oldest_age = self.in_flight.front().map(|(_, start, _)| now.duration_since(*start));
         self.average_latency.max(oldest_age.unwrap_or_default())
+    }
+
+    /// Returns the mean latency of the writes since the last call, or else the age of the oldest
+    /// pending one.
+    pub fn take_tick_latency(&mut self, now: MonotonicTime) -> Option<Duration> {
+        let oldest_age = self.in_flight.front().map(|(_, start, _)| now.duration_since(*start));
+        self.tick_latency.take_mean().or(oldest_age)
     }
 
     pub fn get_peak_latency(&self) -> Duration {

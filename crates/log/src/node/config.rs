@@ -40,8 +40,9 @@ pub struct ReplicationConfig {
     pub max_log_tail_bytes: Option<u64>,
     /// A leader accepts no proposal while this much is unapplied.
     pub max_unapplied_bytes: u64,
-    /// The rate at which one lane fetches checkpoints.
-    pub transfer_bytes_per_second: u64,
+    /// An upper limit on the rate at which one lane fetches checkpoints. By default only the node's
+    /// bulk budget limits it, which takes all spare bandwidth. Set it for a link that others share.
+    pub transfer_bytes_per_second: Option<u64>,
     /// The disk counts as full below this much free space, which remains for steps and checkpoints.
     pub min_available_bytes: u64,
     /// The longest time between two checkpoints of a group that has new entries.
@@ -72,7 +73,7 @@ impl Default for ReplicationConfig {
             min_log_tail_bytes: 2 << 20,
             max_log_tail_bytes: None,
             max_unapplied_bytes: 16 << 20,
-            transfer_bytes_per_second: 64 << 20,
+            transfer_bytes_per_second: None,
             min_available_bytes: 256 << 20,
             seal_interval: Duration::from_secs(60),
             min_proposal_interval: Duration::ZERO,

@@ -41,8 +41,9 @@ pub struct NodeState {
     pub input_rate: tailfold_health::NodeInputRate,
     /// The size of the entries before their checkpoints that all replicas keep in memory.
     pub log_tail_bytes: AtomicU64,
-    /// The running checkpoint transfers, of all lanes, that repeat one whose piece timed out.
-    pub slow_fetch_count: Arc<AtomicUsize>,
+    pub led_shards: tailfold_health::LedShards,
+    /// Each lane locks it once in a tick.
+    pub bulk_controller: Mutex<tailfold_health::BulkController>,
     /// Whether the node could not restore its replicas, and has no sign yet that their groups have run.
     /// It then creates no replica and answers for none, so its next start can still restore them.
     is_awaiting_cluster: AtomicBool,
@@ -80,7 +81,8 @@ impl NodeState {
             clock_samples: SharedClockSamples::default(),
             input_rate: Default::default(),
             log_tail_bytes: AtomicU64::new(0),
-            slow_fetch_count: Arc::default(),
+            led_shards: Default::default(),
+            bulk_controller: Mutex::default(),
             is_awaiting_cluster: AtomicBool::new(false),
             map: Mutex::new(config.initial_map.clone()),
             map_version: AtomicU64::new(config.initial_map.version),
@@ -205,6 +207,11 @@ impl NodeState {
             let led_count = map.shards.len().div_ceil(map.list_nodes(Role::Log).count().max(1));
             self.get_log_tail_budget_bytes() / led_count.max(1) as u64
         })
+    }
+
+    /// Like [`Self::compute_max_log_tail_bytes`], for a follower that may lead after an election.
+    pub fn compute_follower_log_tail_bytes(&self, map: &ClusterMap) -> u64 {
+        self.compute_max_log_tail_bytes(map) / u64::from(map.replica_count.max(1))
     }
 
     /// Returns what the other replicas leave to one that keeps `retained_bytes`.

@@ -17,6 +17,10 @@ impl LoadMeter {
         self.applied_bytes += size_bytes as u64;
     }
 
+    pub fn get_bytes_per_second(&self) -> u64 {
+        self.bytes_per_second
+    }
+
     /// Ends a second. Returns the report if the replica leads.
     pub fn take_report(&mut self, raft: &RaftNode) -> Option<GroupReport> {
         let history = self.bytes_per_second * (LOAD_AVERAGE_SECONDS - 1);

@@ -362,9 +362,12 @@ impl Replica {
         let condition = LeaderCondition {
             can_apply: self.checkpoints.can_apply(),
             has_failed_store: self.store_health.has_failed(),
+            may_shed_load: lane.node.led_shards.may_shed_load(lane.now.monotonic),
             outage_duration: self.host.get_service().get_outage_duration(lane.now.monotonic),
         };
-        self.leadership.tick(&mut self.raft, lane.view_group(self.group, peers), condition);
+        if self.leadership.tick(&mut self.raft, lane.view_group(self.group, peers), condition) {
+            lane.node.led_shards.record_transfer(lane.now.monotonic);
+        }
         let followers = self.raft.list_followers().map(|follower| follower.replica.get_node());
         followers.chain(self.raft.get_leader()).for_each(|node| peers.monitor.watch_peer(node));
         self.succession.tick(&mut self.raft, lane.view_group(self.group, peers));
@@ -665,6 +668,16 @@ impl Replica {
         self.backup.handle_request(&self.raft, lane, request)
     }
 
+    /// Returns the smoothed size of the entries that the replica applies in a second.
+    pub fn get_write_bytes_per_second(&self) -> u64 {
+        self.load.get_bytes_per_second()
+    }
+
+    /// See [`RaftNode::send_bulk_entries`].
+    pub fn send_bulk_entries(&mut self, acquire_chunk: impl FnMut() -> bool) {
+        self.raft.send_bulk_entries(acquire_chunk);
+    }
+
     /// Queues this poll's WAL records and messages.
     pub fn flush_output(&mut self, lane: &LaneInfo, peers: &mut Peers, writes: &mut WriteQueue) {
         // A restarted node has no vote until its promotion, which therefore waits for no tick.
@@ -714,7 +727,7 @@ impl Replica {
 fn indicates_lag(body: &RaftBody) -> bool {
     match body {
         RaftBody::Append { previous, entries, commit_index } => {
-            !entries.is_empty() && previous.index + (entries.len() as u64) < *commit_index
+            previous.index + (entries.len() as u64) < *commit_index
         }
         body => matches!(body, RaftBody::Compacted { .. }),
     }

@@ -40,7 +40,7 @@ fn the_status_check_fails_until_a_restarted_follower_has_caught_up() {
         simulation.world.kill_process(nodes[2]);
         simulation.measure_append_latency(2 * SECOND)?;
         let applied_index = simulation.fetch_status(nodes[0])?.unwrap().applied_index;
-        simulation.world.config.replication.transfer_bytes_per_second = 1 << 10;
+        simulation.world.config.replication.transfer_bytes_per_second = Some(1 << 10);
         simulation.start_node(nodes[2])?;
         simulation.run_for(SECOND)?;
         let report = tailfold_status::ClusterReport::new(simulation.fetch_observations()?);

@@ -238,6 +238,8 @@ fn require_read_after_burst(max_unapplied_bytes: Option<u64>) {
             simulation.append_inputs(Traffic::CLIENTS[0], 0, &[Behavior::EmitTwice; 300]);
             simulation.run_for(SECOND / 50)?;
         }
+        // A follower that needed a checkpoint could not store it, and the leader's failure would be a second one.
+        simulation.require_convergence()?;
         nodes.iter().for_each(|node| fill_disk(simulation, *node));
         agents.iter().try_for_each(|agent| simulation.start_node(*agent))?;
         simulation.run_for(5 * SECOND)?;

@@ -42,7 +42,7 @@ fn a_follower_that_fetches_a_checkpoint_does_not_pin_the_shared_wal() {
         nodes[..2].iter().try_for_each(|node| simulation.start_node(*node))?;
         simulation.measure_append_latency(10 * SECOND)?;
         let config = simulation.world.config.replication.clone();
-        simulation.world.config.replication.transfer_bytes_per_second = 1;
+        simulation.world.config.replication.transfer_bytes_per_second = Some(1);
         simulation.start_node(nodes[2])?;
         // The metadata group writes more than 12 MiB to the same WAL.
         for _ in 0..3_000 {

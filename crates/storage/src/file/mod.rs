@@ -9,6 +9,7 @@
 
 mod block;
 mod reader;
+mod staging;
 mod writer;
 
 use std::{
@@ -23,6 +24,7 @@ pub(crate) use block::{BlockHandle, decode_block};
 use parking_lot::{Mutex, RwLock};
 pub(crate) use reader::{FileReader, FileVerifier, PIECE_SIZE_BYTES, ReadWindow};
 use serde::{Deserialize, Serialize};
+pub(crate) use staging::{StagedState, Staging, is_staged_name};
 use tailfold_protocol::GroupId;
 pub(crate) use writer::FileWriter;
 
@@ -71,6 +73,9 @@ pub(crate) struct Directory {
     unreferenced_paths: Mutex<Vec<PathBuf>>,
     /// Set when a file becomes unreferenced or damaged.
     has_changed: AtomicBool,
+    /// False only if the directory has no staged file.
+    has_staged_files: AtomicBool,
+    is_staging_locked: AtomicBool,
 }
 
 impl Directory {
@@ -83,6 +88,8 @@ impl Directory {
             is_closed: false.into(),
             unreferenced_paths: Mutex::default(),
             has_changed: false.into(),
+            has_staged_files: false.into(),
+            is_staging_locked: false.into(),
         })
     }
 
@@ -121,6 +128,14 @@ impl Directory {
     pub fn sync_entries(&self) -> Result<(), StorageError> {
         let result = self.storage.file_system.sync_directory(&self.path);
         result.map_err(StorageError::wrap_sync(&self.path))
+    }
+
+    pub fn has_staged_files(&self) -> bool {
+        self.has_staged_files.load(Ordering::Relaxed)
+    }
+
+    pub fn set_has_staged_files(&self, has_staged_files: bool) {
+        self.has_staged_files.store(has_staged_files, Ordering::Relaxed);
     }
 
     pub fn take_change_flag(&self) -> bool {

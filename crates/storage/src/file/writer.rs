@@ -34,15 +34,38 @@ impl FileWriter {
     pub fn create(directory: &Directory, path: PathBuf) -> Result<Self, StorageError> {
         let file_system = &directory.storage.file_system;
         let create_file = || file_system.create_file(&path, WriteMode::Direct);
-        Ok(Self {
-            file: directory.change_entry("create", &path, create_file)?,
+        let file = directory.change_entry("create", &path, create_file)?;
+        Ok(Self::new(directory, path, file))
+    }
+
+    /// Opens an incomplete file at its start. [`Self::skip_written_bytes`] keeps its content.
+    pub fn reopen(directory: &Directory, path: PathBuf) -> Result<Self, StorageError> {
+        let open_file = || directory.storage.file_system.open_file(&path, WriteMode::Direct);
+        let file = directory.change_entry("open", &path, open_file)?;
+        Ok(Self::new(directory, path, file))
+    }
+
+    fn new(directory: &Directory, path: PathBuf, file: Arc<dyn File>) -> Self {
+        Self {
+            file,
             path,
             buffer: AlignedBuffer::default(),
             written_bytes: 0,
             hasher: Box::default(),
             compression_level: directory.storage.config.compression_level,
             compressed: Vec::new(),
-        })
+        }
+    }
+
+    /// Continues as if it had written the next `size_bytes` of the file, which it reads for the hash.
+    pub fn skip_written_bytes(&mut self, size_bytes: usize) -> Result<(), StorageError> {
+        assert!(self.buffer.is_empty(), "{} bytes are buffered", self.buffer.len());
+        let mut content = AlignedBuffer::new_zeroed(size_bytes);
+        let result = self.file.read_exact_at(&mut content, self.written_bytes);
+        result.map_err(StorageError::wrap_io("read", &self.path))?;
+        self.hasher.update(&content);
+        self.written_bytes += size_bytes as u64;
+        Ok(())
     }
 
     /// Creates a file with a header and the blocks that `write_blocks` writes, and syncs it.

@@ -9,12 +9,13 @@ use std::sync::{Arc, mpsc};
 use rand::{RngExt, SeedableRng, rngs::SmallRng};
 use tailfold_protocol::{
     MonotonicTime,
+    bulk::{BulkLimiter, BulkTicket},
     machine::{Executor, JobClass},
     time::select_earliest,
 };
 
 use super::GroupStore;
-use crate::StorageError;
+use crate::{StorageError, file::Staging};
 
 /// The retry delay doubles with each consecutive failure, up to this many times.
 const MAX_BACKOFF_DOUBLINGS: u32 = 4;
@@ -42,11 +43,12 @@ const TASK_COUNT: usize = Task::Scrub as usize + 1;
 pub(super) type Completion = Box<dyn FnOnce(&mut GroupStore) + Send>;
 type JobResult = (Task, Result<Completion, StorageError>);
 
-#[derive(Clone, Copy, Default)]
+#[derive(Default)]
 struct TaskState {
     is_running: bool,
     not_before: Option<MonotonicTime>,
     failure_count: u32,
+    bulk_ticket: BulkTicket,
 }
 
 pub(super) struct Scheduler {
@@ -92,7 +94,7 @@ impl Scheduler {
     }
 
     pub fn is_ready(&self, task: Task) -> bool {
-        let state = self.tasks[task as usize];
+        let state = &self.tasks[task as usize];
         !state.is_running && state.not_before.is_none()
     }
 
@@ -100,6 +102,18 @@ impl Scheduler {
     pub fn delay_task(&mut self, task: Task, delay: std::time::Duration) {
         let delay = delay.mul_f64(self.random.random_range(0.5..1.5));
         self.tasks[task as usize].not_before = Some(self.now + delay);
+    }
+
+    /// Delays `task` and returns false, unless `limiter` grants `size_bytes` for its next job.
+    pub fn acquire_bulk_bytes(
+        &mut self,
+        task: Task,
+        limiter: &BulkLimiter,
+        size_bytes: u64,
+    ) -> bool {
+        let state = &mut self.tasks[task as usize];
+        state.not_before = state.bulk_ticket.poll_grant(limiter, self.now, size_bytes).err();
+        state.not_before.is_none()
     }
 
     pub fn spawn_job(
@@ -202,7 +216,13 @@ impl GroupStore {
 
     fn start_flush(&mut self) -> Option<()> {
         let job = self.create_flush_job()?;
-        self.scheduler.spawn_job(Task::Flush, JobClass::Background, job);
+        // An intact replica that seals its own checkpoints needs no peer's.
+        let is_staging_obsolete = self.corruption.is_none() && self.directory.has_staged_files();
+        let staging = is_staging_obsolete.then(|| Staging::try_lock(&self.directory)).flatten();
+        self.scheduler.spawn_job(Task::Flush, JobClass::Background, move || {
+            staging.map_or(Ok(()), |staging| staging.discard_all_files())?;
+            job()
+        });
         Some(())
     }
 

@@ -7,11 +7,11 @@ use std::{collections::BTreeSet, io, path::Path, sync::Arc};
 
 use tailfold_protocol::{GroupId, Timestamp, machine::Executor};
 
-use super::transfer::RECEIVED_DAMAGE;
 use super::{GroupStore, jobs::Scheduler, scrub::Scrubber};
 use crate::{
     Checkpoint, Storage, StorageError, WorkloadVisitor,
-    file::{Directory, parse_file_id},
+    download::RECEIVED_DAMAGE,
+    file::{Directory, is_staged_name, parse_file_id},
     manifest::{MANIFEST_NAME, Manifest},
     memtable::Memtable,
     tail_table::TailTable,
@@ -148,5 +148,7 @@ fn open_directory(
     file_system.create_directory(path).map_err(StorageError::wrap_io("create", path))?;
     let names = file_system.list_directory(path).map_err(StorageError::wrap_io("list", path))?;
     let last_file_id = names.iter().filter_map(|name| parse_file_id(name)).max().unwrap_or(0);
-    Ok((Directory::new(storage, path, group, last_file_id + 1), names.into_iter().collect()))
+    let directory = Directory::new(storage, path, group, last_file_id + 1);
+    directory.set_has_staged_files(names.iter().any(|name| is_staged_name(name)));
+    Ok((directory, names.into_iter().collect()))
 }

@@ -1,4 +1,4 @@
-//! Rereads the store's files at a bounded rate, to find damage before a query does.
+//! Rereads the store's files at a bounded rate and within the node's bulk budget, to find damage before a query does.
 //!
 //! A pass checks the manifest and then every file, in random order so that restarts starve none.
 
@@ -13,7 +13,7 @@ use tailfold_protocol::machine::JobClass;
 use super::{GroupStore, jobs::Task};
 use crate::{
     StorageError,
-    file::{FileVerifier, StoredFile},
+    file::{FileVerifier, PIECE_SIZE_BYTES, StoredFile},
     manifest::Manifest,
 };
 
@@ -28,6 +28,10 @@ impl GroupStore {
     pub(super) fn start_scrub(&mut self) -> Option<()> {
         // A store that was opened as empty has no valid manifest to check.
         self.durable_manifest.checkpoint.as_ref()?;
+        let next_file = self.scrubber.files.last().and_then(Weak::upgrade);
+        let size_bytes = next_file.map_or(0, |file| file.size_bytes.min(PIECE_SIZE_BYTES));
+        let limiter = &self.directory.storage.bulk_budget.disk;
+        self.scheduler.acquire_bulk_bytes(Task::Scrub, limiter, size_bytes).then_some(())?;
         let mut verifier = std::mem::take(&mut self.scrubber.verifier);
         let Some(file) = self.scrubber.files.pop() else { return self.start_scrub_pass() };
         self.scheduler.spawn_job(Task::Scrub, JobClass::Maintenance, move || {

@@ -2,12 +2,13 @@
 //!
 //! The receiver requests the pieces of each file that it does not hold intact, and verifies each
 //! file against the hash in the sender's manifest. Its own manifest changes only at the end.
+//! The received files outlast an interrupted transfer; see `download.rs`.
 //!
 //! A replica that finds no intact source can accept damaged files, whose intact blocks stay readable.
 //! It marks them for repair, and keeps the segments that they replace until then.
 
 use std::{
-    collections::{BTreeMap, BTreeSet, VecDeque},
+    collections::{BTreeMap, BTreeSet},
     path::Path,
     sync::Arc,
 };
@@ -18,20 +19,15 @@ use serde::{Deserialize, Serialize};
 
 use super::{GroupStore, repair::replace_prefix};
 use crate::{
-    Checkpoint, StorageError, WorkloadVisitor,
-    file::{FileReader, FileVerifier, FileWriter, PIECE_SIZE_BYTES, StoredFile},
+    Checkpoint, ImportStep, StorageError, WorkloadVisitor,
+    download::{Download, PEER_PATH, create_piece_error},
+    file::{FileReader, FileVerifier, PIECE_SIZE_BYTES},
     fs::WriteMode,
-    manifest::Manifest,
+    manifest::{Manifest, ReceivedDamage},
     memtable::Memtable,
     segment::{Segment, count_bases},
     tail_table::TailTable,
 };
-use crate::{file::FileKind, manifest::ReceivedDamage};
-
-/// Names the sender in errors about what it sent.
-const PEER_PATH: &str = "the peer's checkpoint";
-
-pub(super) const RECEIVED_DAMAGE: &str = "the only available copy was damaged on its peer";
 
 /// One piece of a file of a checkpoint. `file_index` is the file's position in the manifest.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -64,6 +60,13 @@ impl CheckpointExport {
         Manifest { received_damage, ..Manifest::clone(&self.manifest) }.encode()
     }
 
+    /// Returns 0 for a piece that does not exist.
+    pub fn get_piece_size_bytes(&self, piece: PieceId) -> u64 {
+        let offset = u64::from(piece.piece_index) * PIECE_SIZE_BYTES;
+        let file = self.manifest.list_files().nth(piece.file_index as usize);
+        file.map_or(0, |file| file.size_bytes.saturating_sub(offset).min(PIECE_SIZE_BYTES))
+    }
+
     /// Returns a piece of at most 1 MiB. Blocks. A file that is read in order is also verified, so
     /// that the sender learns of its own damage. A damaged piece is returned as it is, and an unreadable one as zeros.
     pub fn read_piece(&self, piece: PieceId) -> Result<Bytes, StorageError> {
@@ -93,16 +96,11 @@ impl CheckpointExport {
     }
 }
 
-/// The receiver's side of a transfer. Dropping it deletes the received files.
+/// The receiver's side of a transfer. Dropping a complete one deletes the received files.
 pub struct CheckpointImport {
     /// The sender's manifest with local file ids.
     manifest: Manifest,
-    /// With their indexes in the manifest.
-    missing_files: VecDeque<(u32, Arc<StoredFile>)>,
-    /// Writes the first missing file.
-    writer: Option<FileWriter>,
-    next_piece_index: u32,
-    accepts_damage: bool,
+    download: Download,
 }
 
 /// A complete import whose workload table has been read.
@@ -124,52 +122,21 @@ impl CheckpointImport {
 
     /// Makes the import keep files that are damaged on the sender.
     pub fn accept_damage(&mut self) {
-        self.accepts_damage = true;
+        self.download.accepts_damage = true;
     }
 
-    /// Returns the next `limit` pieces to write, in order; none when the import is complete.
-    pub fn list_missing_pieces(&self, limit: usize) -> Vec<PieceId> {
-        let pieces = self.missing_files.iter().flat_map(|&(file_index, ref file)| {
-            (0..count_pieces(file)).map(move |piece_index| PieceId { file_index, piece_index })
-        });
-        pieces.skip(self.next_piece_index as usize).take(limit).collect()
+    pub fn get_next_step(&self) -> ImportStep {
+        self.download.get_next_step()
     }
 
-    /// Writes the first missing piece. Blocks. After an error, drop the import.
+    /// Reads a part of what earlier transfers have received. Blocks. After an error, drop the import.
+    pub fn read_staged_files(&mut self) -> Result<(), StorageError> {
+        self.download.read_staged_files()
+    }
+
+    /// Writes the piece that [`Self::get_next_step`] names. Blocks. After an error, drop the import.
     pub fn write_piece(&mut self, piece: PieceId, data: &[u8]) -> Result<(), StorageError> {
-        if self.list_missing_pieces(1) != [piece] {
-            return Err(create_piece_error(piece));
-        }
-        let file = &self.missing_files[0].1;
-        // A workload run is read whole, and its sender rewrites it from memory.
-        let accepts_damage = self.accepts_damage && file.kind != FileKind::Workloads;
-        let create_error = || {
-            StorageError::new_corrupt(
-                Path::new(PEER_PATH),
-                format!("file hash mismatch: file_index={}", piece.file_index),
-            )
-        };
-        if !accepts_damage && self.manifest.received_damage.file_hashes.contains(&file.hash) {
-            return Err(create_error());
-        }
-        let mut writer = match self.writer.take() {
-            Some(writer) => writer,
-            None => FileWriter::create(file.get_directory(), file.get_path())?,
-        };
-        writer.write_bytes(data)?;
-        self.next_piece_index += 1;
-        if self.next_piece_index < count_pieces(file) {
-            self.writer = Some(writer);
-            return Ok(());
-        }
-        match writer.finish()? == (file.size_bytes, file.hash) {
-            true => {}
-            false if accepts_damage => drop(file.report_damage(RECEIVED_DAMAGE)),
-            false => return Err(create_error()),
-        }
-        self.missing_files.pop_front();
-        self.next_piece_index = 0;
-        Ok(())
+        self.download.write_piece(piece, data)
     }
 
     /// Passes the workloads of a complete import to `visit`. Blocks.
@@ -177,12 +144,12 @@ impl CheckpointImport {
         self,
         visit: &mut WorkloadVisitor<'_>,
     ) -> Result<LoadedImport, StorageError> {
-        assert!(self.missing_files.is_empty(), "the import is complete");
+        assert_eq!(self.get_next_step(), ImportStep::Complete);
         Ok(LoadedImport { tails: self.manifest.load_workloads(visit)?, import: self })
     }
 
     pub(super) fn into_manifest(mut self, local: &Manifest) -> Manifest {
-        assert!(self.missing_files.is_empty(), "the import is complete");
+        assert_eq!(self.get_next_step(), ImportStep::Complete);
         self.keep_local_base(local);
         self.manifest.remote_files.clone_from(&local.remote_files);
         self.manifest.received_damage = Default::default();
@@ -226,24 +193,20 @@ impl GroupStore {
         }
         let intact_files = self.manifest.list_files().filter(|file| file.get_damage().is_none());
         let mut local_files: BTreeMap<_, _> = intact_files.map(|file| (file.hash, file)).collect();
-        let mut missing_files = VecDeque::new();
+        let mut missing_files = Vec::new();
         for (file, file_index) in manifest.list_files_mut().zip(0..) {
             // A file is reused only once, because a manifest must not reference an id twice.
             *file = local_files.remove(&file.hash).cloned().unwrap_or_else(|| {
                 let mut local_file = self.directory.allocate_file(file.kind);
                 (local_file.size_bytes, local_file.hash) = (file.size_bytes, file.hash);
                 let local_file = Arc::new(local_file);
-                missing_files.push_back((file_index, local_file.clone()));
+                missing_files.push((file_index, local_file.clone()));
                 local_file
             });
         }
-        Ok(CheckpointImport {
-            manifest,
-            missing_files,
-            writer: None,
-            next_piece_index: 0,
-            accepts_damage: false,
-        })
+        let damaged_hashes = &manifest.received_damage.file_hashes;
+        let download = Download::new(&self.directory, missing_files, damaged_hashes)?;
+        Ok(CheckpointImport { manifest, download })
     }
 
     /// Replaces all content with a complete import, which is durable once
@@ -285,12 +248,4 @@ fn keep_intact_files(installed: &mut Manifest, local: &Manifest) {
 
 fn get_checkpoint(manifest: &Manifest) -> &Checkpoint {
     manifest.checkpoint.as_ref().expect("a transferred manifest has a checkpoint")
-}
-
-fn count_pieces(file: &StoredFile) -> u32 {
-    file.size_bytes.div_ceil(PIECE_SIZE_BYTES).max(1) as u32
-}
-
-fn create_piece_error(piece: PieceId) -> StorageError {
-    StorageError::new_corrupt(Path::new(PEER_PATH), format!("unexpected piece {piece:?}"))
 }

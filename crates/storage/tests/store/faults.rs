@@ -129,7 +129,9 @@ fn never_transfers_a_damaged_file() {
     let receiver = Replica::new(None);
     let export = sender.store.export_checkpoint().unwrap();
     let mut import = receiver.store.begin_import(&export.encode_manifest()).unwrap();
-    let piece = import.list_missing_pieces(1)[0];
+    let tailfold_storage::ImportStep::WritePiece { piece, .. } = import.get_next_step() else {
+        panic!("no piece is missing")
+    };
     let mut data = export.read_piece(piece).unwrap().to_vec();
     data[100] ^= 1;
     assert!(matches!(import.write_piece(piece, &data), Err(StorageError::Corrupt { .. })));
@@ -234,7 +236,7 @@ fn decodes_mutated_manifests_without_panicking() {
         // With a matching checksum, the decoder itself sees the mutation.
         let (content, checksum) = bytes.split_last_chunk_mut().unwrap();
         *checksum = xxh3_64(content).to_le_bytes();
-        let result = replica.store.begin_import(&bytes).map(|import| import.list_missing_pieces(4));
+        let result = replica.store.begin_import(&bytes).map(|import| import.get_next_step());
         let is_unsupported = matches!(result, Err(StorageError::UnsupportedVersion { .. }));
         prop_assert_eq!(is_unsupported, (8..12).contains(&index));
     });

@@ -8,6 +8,7 @@ mod input_outputs;
 mod model;
 mod replica;
 mod sources;
+mod transfers;
 mod workloads;
 
 use std::{path::Path, sync::Arc, time::Duration};

@@ -10,8 +10,8 @@ use std::{
 use tailfold_protocol::{GroupId, MonotonicTime, WorkloadIndex, codec::DecodeError};
 pub use tailfold_storage::MemoryArchive;
 use tailfold_storage::{
-    CheckpointImport, GroupStore, ManualExecutor, Query, ReadResult, Storage, StorageError,
-    StoreConfig, fs::MemoryFileSystem,
+    CheckpointExport, CheckpointImport, GroupStore, ImportStep, ManualExecutor, Query, ReadResult,
+    Storage, StorageError, StoreConfig, fs::MemoryFileSystem,
 };
 
 use crate::model::{Model, create_checkpoint};
@@ -166,12 +166,7 @@ impl Replica {
     pub fn fetch_checkpoint(&self, peer: &Self) -> Result<(CheckpointImport, usize), StorageError> {
         let export = peer.store.export_checkpoint().unwrap();
         let mut import = self.store.begin_import(&export.encode_manifest())?;
-        let mut size_bytes = 0;
-        for piece in import.list_missing_pieces(usize::MAX) {
-            let data = export.read_piece(piece)?;
-            import.write_piece(piece, &data)?;
-            size_bytes += data.len();
-        }
+        let size_bytes = transfer_pieces(&export, &mut import, usize::MAX)?;
         Ok((import, size_bytes))
     }
 
@@ -183,5 +178,25 @@ impl Replica {
         self.applied_index = self.store.install_checkpoint(loaded.unwrap()).index.0;
         self.loaded_index = self.applied_index;
         size_bytes
+    }
+}
+
+/// Transfers up to `max_piece_count` pieces, and returns their total size.
+pub fn transfer_pieces(
+    export: &CheckpointExport,
+    import: &mut CheckpointImport,
+    max_piece_count: usize,
+) -> Result<usize, StorageError> {
+    let (mut piece_count, mut size_bytes) = (0, 0);
+    loop {
+        match import.get_next_step() {
+            ImportStep::ReadStagedFiles { .. } => import.read_staged_files()?,
+            ImportStep::WritePiece { piece, .. } if piece_count < max_piece_count => {
+                let data = export.read_piece(piece)?;
+                import.write_piece(piece, &data)?;
+                (piece_count, size_bytes) = (piece_count + 1, size_bytes + data.len());
+            }
+            _ => return Ok(size_bytes),
+        }
     }
 }

@@ -86,6 +86,17 @@ impl Cluster {
             .count()
     }
 
+    /// Returns the replicas that each node is receiving.
+    fn count_incoming_replicas<const N: usize>(&self) -> [usize; N] {
+        std::array::from_fn(|index| {
+            let node = create_node_id(index as u32);
+            let is_placed = |group| self.map.get_placement(group).unwrap().replicas.contains(&node);
+            (self.reports.iter())
+                .filter(|(group, report)| is_placed(**group) && !report.voters.contains(&node))
+                .count()
+        })
+    }
+
     fn count_leaders(&self, index: u32) -> usize {
         self.map.shards.iter().filter(|shard| shard.replicas[0] == create_node_id(index)).count()
     }
@@ -124,10 +135,14 @@ fn tolerates_the_load_of_a_zipf_distribution() {
 }
 
 #[test]
-fn gives_new_nodes_their_share_at_a_bounded_rate() {
+fn fills_all_new_nodes_at_once_with_a_bounded_number_of_moves_each() {
     let mut cluster = Cluster::new(3);
     (3..6).for_each(|index| cluster.add_node(index));
-    assert_eq!(cluster.start_moves(), MAX_BALANCING_MOVES);
+    cluster.start_moves();
+    assert_eq!(
+        cluster.count_incoming_replicas(),
+        [0, 0, 0, 1, 1, 1].map(|count| count * MAX_INCOMING_REPLICAS)
+    );
     cluster.plan_until_stable();
     cluster.assert_shape(3, 3);
     for index in 0..6 {
@@ -154,7 +169,8 @@ fn replaces_a_dead_node_but_not_a_silent_one() {
     cluster.set_condition(0, NodeCondition::Impaired);
     assert_eq!(cluster.start_moves(), 0);
     cluster.set_condition(0, NodeCondition::Leaving);
-    assert_eq!(cluster.start_moves(), MAX_REPAIR_MOVES);
+    cluster.start_moves();
+    assert_eq!(cluster.count_incoming_replicas(), [0, 0, 0, MAX_INCOMING_REPLICAS, 0, 0]);
     cluster.plan_until_stable();
     assert_eq!(cluster.count_replicas(0), 0);
     cluster.assert_shape(3, 3);
@@ -272,7 +288,12 @@ fn changes_a_replica_count_in_one_step() {
     let mut cluster = Cluster::new(6);
     for replica_count in [5, 3] {
         cluster.map.replica_count = replica_count;
-        assert_eq!(cluster.start_moves(), MAX_REPAIR_MOVES);
+        assert!(cluster.start_moves() >= MAX_INCOMING_REPLICAS);
+        let counts = Vec::from_iter(cluster.map.shards.iter().map(|shard| shard.replicas.len()));
+        assert!(!counts.contains(&4), "{counts:?}");
+        assert!(
+            cluster.count_incoming_replicas::<6>().into_iter().max() <= Some(MAX_INCOMING_REPLICAS)
+        );
         cluster.plan_until_stable();
     }
 }
