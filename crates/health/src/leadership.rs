@@ -20,6 +20,9 @@ const CUT_OFF_NOTICE: Duration = Duration::from_millis(500);
 /// A transfer that has not elected its target in this time has failed. No other starts meanwhile,
 /// because each one blocks proposals.
 const TRANSFER_TIMEOUT: Duration = Duration::from_secs(2);
+/// A checkpoint takes several writes in sequence. A follower whose writes take longer would complete
+/// none for seconds either, so it does not replace a leader for that reason.
+const MAX_STORE_WRITE_LATENCY: Duration = Duration::from_secs(1);
 
 /// What only the replica itself knows about its fitness.
 #[derive(Clone, Copy)]
@@ -132,7 +135,12 @@ impl LeadershipPolicy {
         } else if condition.has_failed_store
             && let Some(successor) = successors.iter().find(|replica| {
                 let health = view.peers.get_health(replica.get_node());
-                health.is_some_and(|health| !health.has_damage && !health.is_cut_off_from_agents)
+                health.is_some_and(|health| {
+                    !health.has_damage
+                        && !health.is_cut_off_from_agents
+                        && health.write_latency.max(health.peak_write_latency)
+                            < MAX_STORE_WRITE_LATENCY
+                })
             })
         {
             return Some((*successor, "the store is damaged or cannot be written"));

@@ -239,7 +239,13 @@ fn require_read_after_burst(max_unapplied_bytes: Option<u64>) {
             simulation.run_for(SECOND / 50)?;
         }
         // A follower that needed a checkpoint could not store it, and the leader's failure would be a second one.
-        simulation.require_convergence()?;
+        let deadline = simulation.world.scheduler.now + MAX_STALL;
+        for node in nodes {
+            let applied_index = simulation.fetch_status(nodes[0])?.unwrap().applied_index;
+            while simulation.fetch_status(*node)?.unwrap().applied_index < applied_index {
+                assert!(simulation.world.scheduler.now < deadline, "{node} does not catch up");
+            }
+        }
         nodes.iter().for_each(|node| fill_disk(simulation, *node));
         agents.iter().try_for_each(|agent| simulation.start_node(*agent))?;
         simulation.run_for(5 * SECOND)?;

@@ -451,6 +451,8 @@ fn nodes_that_are_reinstalled_during_an_outage_do_not_replace_the_backup() {
         let mut simulation = start_simulation(|_| ());
         if is_restored {
             simulation.traffic.next_operation_at = None;
+            // The random traffic can have omitted a workload.
+            simulation.require_progress().unwrap();
             simulation.verify_histories().unwrap();
             simulation.wait_for_backup();
             let bucket = Bucket::new(simulation.get_bucket().copy_objects(), 0);
