@@ -14,6 +14,9 @@ use crate::{
 
 pub const ALLOWED_FEATURES: WasmFeatures =
     WasmFeatures::WASM2.union(WasmFeatures::EXTENDED_CONST).difference(WasmFeatures::GC_TYPES);
+/// The undo arena is a second memory with one-byte pages.
+pub const INSTRUMENTED_FEATURES: WasmFeatures =
+    ALLOWED_FEATURES.union(WasmFeatures::MULTI_MEMORY).union(WasmFeatures::CUSTOM_PAGE_SIZES);
 const FORBIDDEN_FEATURES: [(WasmFeatures, &str); 11] = [
     (WasmFeatures::THREADS, "threads (shared memory and atomics)"),
     (WasmFeatures::RELAXED_SIMD, "relaxed SIMD"),

@@ -14,7 +14,6 @@ use wasm_encoder::{
 };
 use wasmparser::{
     ElementItems, Export, ExternalKind, FunctionBody, Operator, Parser, Payload, Validator,
-    WasmFeatures,
 };
 
 use crate::{
@@ -23,7 +22,7 @@ use crate::{
     format::{Counter, DISPATCH_EXPORT, ERASE_STACK_EXPORT, Entry, HostFunction, MEMORY_EXPORT},
     function::{SCRATCH_TYPES, is_guest_memory_write},
     instrument::{Sections, inject_counters},
-    validate::{ALLOWED_FEATURES, IMPORT_SIGNATURES, validate_module},
+    validate::{IMPORT_SIGNATURES, INSTRUMENTED_FEATURES, validate_module},
 };
 
 /// Checks that `module` is a valid guest with all its instrumentation, and that it fits `limits`.
@@ -112,9 +111,7 @@ struct GuestParts<'a> {
 
 impl<'a> GuestParts<'a> {
     fn parse(module: &'a [u8]) -> Result<Self, ValidationError> {
-        let features =
-            ALLOWED_FEATURES | WasmFeatures::MULTI_MEMORY | WasmFeatures::CUSTOM_PAGE_SIZES;
-        let mut validator = Validator::new_with_features(features);
+        let mut validator = Validator::new_with_features(INSTRUMENTED_FEATURES);
         let indices = GuestIndices { host_function_count: count_imports(module) };
         let mut parts = Self { indices, ..Self::default() };
         for payload in Parser::new(0).parse_all(module) {

@@ -8,7 +8,8 @@ use std::{
 
 use bytes::Bytes;
 use tailfold_module::{
-    ValidationError, check_limits, check_sandbox_version, instrument_module, verify_deployment,
+    ValidationError, check_limits, check_sandbox_version, instrument_module, optimize_module,
+    verify_deployment,
 };
 use tailfold_protocol::{
     DeploymentId, Digest,
@@ -79,7 +80,6 @@ fn create_engine(is_interruptible: bool) -> wasmtime::Result<Engine> {
     let mut config = Config::new();
     config
         .epoch_interruption(is_interruptible)
-        .cranelift_nan_canonicalization(true)
         .wasm_relaxed_simd(false)
         .wasm_memory64(false)
         // The undo arena is a second memory with one-byte pages.
@@ -91,14 +91,16 @@ fn create_engine(is_interruptible: bool) -> wasmtime::Result<Engine> {
         .wasm_backtrace_max_frames(None)
         .generate_address_map(false)
         .native_unwind_info(false)
-        // Slab memory has no guard pages, so compiled code checks bounds and needs no signals.
+        // Slab memory has no guard pages, so compiled code checks bounds. A failed check raises a
+        // signal, because a call in its place would make the compiler spill registers around it.
         .with_host_memory(Arc::new(BindingCreator))
-        .signals_based_traps(false)
         .memory_init_cow(false)
         .memory_reservation(0)
         .memory_reservation_for_growth(0)
         .memory_guard_size(0)
         .guard_before_linear_memory(false);
+    // SAFETY: this mitigation hides speculative reads from a guest's timing, and a guest has no clock.
+    unsafe { config.cranelift_flag_set("enable_heap_access_spectre_mitigation", "false") };
     Engine::new(&config)
 }
 
@@ -204,6 +206,8 @@ impl Runtime {
         }
         let engine = self.0.linker.engine();
         let (code, data_image) = DataImage::extract_from(bytes);
+        let code = optimize_module(&code)
+            .map_err(|error| RuntimeError::InvalidModule(error.to_string()))?;
         let module = match &self.0.disk_cache {
             Some(cache) => cache.load_or_compile(engine, &code)?,
             None => Module::from_binary(engine, &code)?,

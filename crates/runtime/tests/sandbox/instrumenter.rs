@@ -1,7 +1,10 @@
 //! Compares random instrumented programs with the same programs on plain Wasmtime.
 
+mod floats;
+mod traps;
+
 use proptest::prelude::*;
-use wasmtime::{Caller, Engine, Linker, Module, Store};
+use wasmtime::{Caller, Config, Engine, Linker, Module, Store};
 
 use crate::*;
 
@@ -75,13 +78,14 @@ fn build_random_module(callee: &str, caller: &str, iteration_count: u32) -> Stri
     .replace("VALUE", "(call $next)")
 }
 
-/// Runs `inputs` without instrumentation and returns the last output.
+/// Runs `inputs` without instrumentation, on an engine that canonicalizes every NaN of arithmetic, and
+/// returns the last output.
 fn run_reference(source: &str, inputs: &[Vec<u8>]) -> Vec<u8> {
     type State = (Vec<u8>, Vec<u8>);
     let get_memory = |caller: &mut Caller<'_, State>| {
         caller.get_export("memory").unwrap().into_memory().unwrap()
     };
-    let engine = Engine::default();
+    let engine = Engine::new(Config::new().cranelift_nan_canonicalization(true)).unwrap();
     let mut linker = Linker::new(&engine);
     let read = move |mut caller: Caller<'_, State>, pointer: u32| {
         let (memory, (input, _)) = get_memory(&mut caller).data_and_store_mut(&mut caller);
