@@ -130,7 +130,7 @@ impl Generator {
             3 => format!("(br_if {label} {condition})"),
             4 if self.draw_index(3) == 0 => format!("(br_table {label} {other_label} {condition})"),
             5 if self.draw_index(3) == 0 => format!("{value} (br {label}) {value_type}.store"),
-            0..=15 => format!("(local.set {} {value})", self.draw_local(value_type)),
+            4..=15 => format!("(local.set {} {value})", self.draw_local(value_type)),
             16 | 17 => format!("(if {condition} (then {}))", self.generate_block(depth - 1)),
             18 | 19 => {
                 let [first, second] = [(); 2].map(|()| self.generate_block(depth - 1));
