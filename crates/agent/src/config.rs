@@ -1,6 +1,7 @@
 //! The settings of an agent.
 
 use serde::{Deserialize, Serialize};
+use tailfold_runtime::Workload;
 
 /// The table `[tuning.agent]` of a node's configuration file.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
@@ -23,8 +24,24 @@ pub struct AgentConfig {
     /// Concurrent short guest jobs; long ones get half as many. With 0, a node uses all its
     /// cores, and at least 2.
     pub guest_thread_count: usize,
+    /// Gives every workload deltas, whatever they cost, after this many transactions each.
+    #[serde(skip)]
+    pub delta_interval_for_tests: Option<u64>,
+    #[serde(skip)]
+    pub state_observer_for_tests: Option<StateObserver>,
     #[serde(skip)]
     pub defect_for_tests: Option<SpeculationDefect>,
+}
+
+/// Receives an instance after each transaction, restore and run of deltas.
+pub type StateObserver = fn(&mut Workload, StateOrigin);
+
+/// How an instance has reached its position.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum StateOrigin {
+    Fold,
+    Snapshot,
+    Deltas,
 }
 
 /// Speculative state that the agent wrongly keeps when a leader's connection ends. Tests set one to
@@ -47,6 +64,8 @@ impl Default for AgentConfig {
             max_snapshot_interval_inputs: u32::MAX.into(),
             heavy_input_us: 200,
             guest_thread_count: 0,
+            delta_interval_for_tests: None,
+            state_observer_for_tests: None,
             defect_for_tests: None,
         }
     }

@@ -74,6 +74,7 @@ impl Fetcher {
         (port, network): (&mut Port, &mut dyn Network),
         (app, workload, priority): (AppId, WorkloadIndex, Priority),
         (from, end): (Option<InputOffset>, InputOffset),
+        accepts_deltas: bool,
     ) {
         let is_long = from.is_some_and(|from| end.0 - from.0 > u64::from(FIRST_PAGE_BYTES) / 128);
         let (connection, limit_bytes) =
@@ -91,7 +92,7 @@ impl Fetcher {
             end,
             limit_bytes,
             is_bulk,
-            accepts_deltas: false,
+            accepts_deltas,
         };
         port.send_message(network, connection, request);
     }

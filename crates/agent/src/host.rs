@@ -22,7 +22,7 @@ use crate::{
     instance::{FoldCost, WorkloadInstance},
     loop_time::LoopTime,
     memory::MemoryAccounts,
-    schedule::TimerReplayBudget,
+    schedule::ReplayBudget,
     utilization::FoldTimeMeter,
 };
 
@@ -66,7 +66,7 @@ pub struct Host {
     pub loop_time: LoopTime,
     pub guest_pool: GuestPool,
     pub memory: MemoryAccounts,
-    pub timer_replay_budget: TimerReplayBudget,
+    pub replay_budget: ReplayBudget,
     /// Wait for [`Self::free_instances`].
     pub discarded_instances: Vec<WorkloadInstance>,
     runtime: Runtime,
@@ -109,7 +109,7 @@ impl Host {
             loop_time: LoopTime::default(),
             guest_pool: GuestPool::new(config.guest_thread_count),
             memory: MemoryAccounts::new(config.max_instance_bytes as usize),
-            timer_replay_budget: TimerReplayBudget::default(),
+            replay_budget: ReplayBudget::default(),
             discarded_instances: Vec::new(),
             runtime,
             executor,

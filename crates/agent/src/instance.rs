@@ -13,7 +13,8 @@ use tailfold_protocol::{
 use tailfold_runtime::{CapturedSnapshot, Program, ReplayCost, RuntimeError, Workload};
 
 use crate::{
-    inputs::InputRun, schedule::SnapshotSchedule, uncommitted_results::UncommittedResults,
+    StateObserver, StateOrigin, delta_queue::DeltaRun, inputs::InputRun,
+    schedule::SnapshotSchedule, uncommitted_results::UncommittedResults,
 };
 
 /// The cost of a trap and its rollback, which gas does not include.
@@ -27,6 +28,9 @@ const MIN_MEASURED_MEMORY_BYTES: usize = 4 << 20;
 /// One in this many transactions outside a task is measured, because the clock is a system call.
 const SAMPLE_INTERVAL: u32 = 64;
 
+/// The least memory that a job scans for a capture.
+const JOB_CAPTURE_BYTES: usize = 2 << 20;
+
 pub fn estimate_gas_ns(gas: u64) -> u64 {
     gas / (GAS_PER_US / 1000)
 }
@@ -37,6 +41,7 @@ pub struct WorkloadInstance {
     pub schedule: SnapshotSchedule,
     /// Returns the calling thread's CPU time, which a pause or a wait for a core does not advance.
     pub read_cpu_time: Option<fn() -> Duration>,
+    observer: Option<StateObserver>,
     pub is_capturing: bool,
     /// Carries a capture that a job completed to the event loop.
     pub completed_capture: Option<Box<CapturedSnapshot>>,
@@ -69,14 +74,19 @@ pub struct FoldCost {
 }
 
 impl WorkloadInstance {
-    pub fn new(workload: Workload) -> Self {
+    pub fn new(mut workload: Workload, observer: Option<StateObserver>) -> Self {
+        observer.inspect(|observe| observe(&mut workload, StateOrigin::Snapshot));
         let position = workload.get_position();
-        let schedule = SnapshotSchedule::new(position.next_input_offset);
+        let mut schedule = SnapshotSchedule::new(position.next_input_offset);
+        if workload.is_tracking() {
+            schedule.record_tracking(position.deployment);
+        }
         Self {
             workload,
             results: UncommittedResults::new(position),
             schedule,
             read_cpu_time: None,
+            observer,
             is_capturing: false,
             completed_capture: None,
             query_result: None,
@@ -140,6 +150,7 @@ impl WorkloadInstance {
             let wasted_ns = estimate_gas_ns(gas_allowance) + REJECTION_NS;
             return Ok(FoldCost { wasted_ns, ..FoldCost::default() });
         };
+        self.observer.inspect(|observe| observe(&mut self.workload, StateOrigin::Fold));
         let (effects, position) = (self.workload.take_effects(), self.workload.get_position());
         // An output is hashed and copied as an input is.
         let input_bytes =
@@ -167,9 +178,30 @@ impl WorkloadInstance {
         }
     }
 
-    /// Advances the capture in progress on a job's thread, before the job folds.
+    /// Advances the capture in progress on a job's thread, before the job folds. It scans about one
+    /// byte for each nanosecond of a long transaction.
     pub fn advance_capture_in_job(&mut self) {
-        self.continue_capture(usize::MAX);
+        self.continue_capture(JOB_CAPTURE_BYTES.max(self.schedule.get_mean_fold_ns() as usize));
+    }
+
+    /// Advances to the end of `run`, which is committed. After an error the instance must be discarded.
+    pub fn apply_deltas(&mut self, run: &DeltaRun) -> Result<(), RuntimeError> {
+        run.apply_deltas(&mut self.workload)?;
+        self.observer.inspect(|observe| observe(&mut self.workload, StateOrigin::Deltas));
+        let position = self.workload.get_position();
+        self.results = UncommittedResults::new(position);
+        self.schedule.restart_interval(position.next_input_offset);
+        self.schedule.record_tracking(position.deployment);
+        Ok(())
+    }
+
+    /// Makes the next delta cover the attached ones, if another agent may have committed the
+    /// transactions of one of them up to `committed`, so that its step was never stored.
+    pub fn repeat_deltas(&mut self, committed: FoldPoint) {
+        if self.results.list_deltas().next().is_some_and(|first| first.end.get_point() <= committed)
+        {
+            self.results.list_deltas().rev().for_each(|delta| self.workload.repeat_delta(&delta));
+        }
     }
 
     /// Runs each migration together with the next transaction, so that the instance is never left

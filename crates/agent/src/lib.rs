@@ -6,6 +6,7 @@
 
 mod application_table;
 mod config;
+mod delta_queue;
 mod fetcher;
 mod guest_pool;
 mod host;
@@ -30,7 +31,7 @@ mod uncommitted_results;
 mod uploader;
 mod utilization;
 
-pub use config::{AgentConfig, SpeculationDefect};
+pub use config::{AgentConfig, SpeculationDefect, StateObserver, StateOrigin};
 pub use load_meter::{LoadMeter, LoadSample, is_load_urgent};
 pub use machine::Agent;
 pub use node::{NodeError, run_node};

@@ -218,6 +218,12 @@ impl MemoryAccounts {
         }
     }
 
+    /// Returns whether `app` loses idle instances, or would with half as much free memory.
+    pub fn is_near_eviction(&self, app: AppId) -> bool {
+        let size_bytes = self.footprints.get(app).get_total_bytes();
+        !self.is_protected(size_bytes) && self.exceeds_share(size_bytes, EVICTION_FACTOR / 2)
+    }
+
     /// Returns the largest application that exceeds its share.
     pub fn select_victim(&mut self) -> Option<AppId> {
         self.victim_bytes = 0;

@@ -28,6 +28,8 @@ pub struct Port {
     pub bulk: Option<ConnectionId>,
     /// Inputs from `main` with a later timestamp may never commit.
     pub committed_time: Timestamp,
+    /// Whether the leader has said that the shard stores deltas.
+    pub are_deltas_enabled: bool,
     pub report: Report,
     /// Whether the leader expects a report even if it has no steps and no notices.
     pub is_report_due: bool,
@@ -49,6 +51,7 @@ impl Port {
             main,
             bulk: None,
             committed_time: Timestamp::default(),
+            are_deltas_enabled: false,
             report,
             is_report_due: true,
             scratch,

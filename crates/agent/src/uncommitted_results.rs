@@ -11,8 +11,9 @@
 use std::collections::VecDeque;
 
 use tailfold_protocol::{
-    WorkloadIndex,
+    InputOffset, WorkloadIndex,
     codec::{decode_sequence, encode_into},
+    delta::{Delta, StepDelta},
     deployment::MigrationVerdict,
     effect::Effect,
     input_digest::InputDigest,
@@ -77,16 +78,29 @@ struct Extras {
     /// Those of each transaction that has any, and their total size.
     effects: VecDeque<Effects>,
     effect_bytes: usize,
+    /// Each delta's start, end and changes, and the total size of those.
+    deltas: VecDeque<(InputOffset, Position, Vec<u8>)>,
+    delta_bytes: usize,
 }
 
-static NO_EXTRAS: Extras =
-    Extras { migrations: Vec::new(), effects: VecDeque::new(), effect_bytes: 0 };
+static NO_EXTRAS: Extras = Extras {
+    migrations: Vec::new(),
+    effects: VecDeque::new(),
+    effect_bytes: 0,
+    deltas: VecDeque::new(),
+    delta_bytes: 0,
+};
 
 impl Extras {
     fn trim(&mut self, point: FoldPoint) {
         self.migrations.retain(|(start, _)| *start >= point);
         while let Some(effects) = self.effects.pop_front_if(|next| next.start < point) {
             self.effect_bytes -= effects.get_size_bytes();
+        }
+        while let Some((.., changes)) =
+            self.deltas.pop_front_if(|(_, end, _)| end.get_point() <= point)
+        {
+            self.delta_bytes -= changes.len();
         }
     }
 }
@@ -115,6 +129,7 @@ impl UncommittedResults {
     pub fn get_size_bytes(&self) -> usize {
         self.outputs.len()
             + self.get_extras().effect_bytes
+            + self.get_extras().delta_bytes
             + self.entries.len() * size_of::<Entry>()
     }
 
@@ -176,6 +191,20 @@ impl UncommittedResults {
         }
     }
 
+    /// Makes a step end at the current end and carry the delta from `start`.
+    pub fn attach_delta(&mut self, start: InputOffset, changes: Vec<u8>) {
+        let end = self.entries.last().expect("a delta ends at an unsent result").position;
+        let extras = self.extras.get_or_insert_default();
+        extras.delta_bytes += changes.len();
+        extras.deltas.push_back((start, end, changes));
+    }
+
+    /// Returns the attached deltas, oldest first.
+    pub fn list_deltas(&self) -> impl DoubleEndedIterator<Item = Delta<'_>> {
+        let deltas = self.get_extras().deltas.iter();
+        deltas.map(|&(start, end, ref changes)| Delta { start, end, changes })
+    }
+
     /// Returns the last position at or before `point`, or `None` if that is trimmed.
     pub fn find_position(&self, point: FoldPoint) -> Option<Position> {
         (point >= self.get_start()).then(|| *self.get_cursor(self.count_entries_through(point)).0)
@@ -219,7 +248,9 @@ impl UncommittedResults {
 
     /// Frees the capacity that a burst left.
     pub fn shrink_buffers(&mut self) {
-        self.extras.take_if(|extras| extras.migrations.is_empty() && extras.effects.is_empty());
+        self.extras.take_if(|extras| {
+            extras.migrations.is_empty() && extras.effects.is_empty() && extras.deltas.is_empty()
+        });
         self.extras
             .iter_mut()
             .for_each(|extras| extras.effects.shrink_to(extras.effects.len() * 2));
@@ -228,12 +259,13 @@ impl UncommittedResults {
     }
 
     /// Appends a step that starts at the last position at or before `from`, which must be in
-    /// `start..end`, and returns its end.
+    /// `start..end`, and returns its end. It has `default_delta` unless one is attached at its end.
     #[inline]
     pub fn encode_step(
         &self,
         (workload, revision): (WorkloadIndex, Revision),
         from: FoldPoint,
+        default_delta: StepDelta<'_>,
         scratch: &mut Vec<u8>,
         steps: &mut StepBatch,
     ) -> FoldPoint {
@@ -250,6 +282,10 @@ impl UncommittedResults {
         let (mut first_fault, mut input_index, mut summary) = (None, 0, None);
         let extras = self.get_extras();
         let mut effect_index = extras.effects.partition_point(|effects| effects.start < from);
+        let delta_index = extras.deltas.partition_point(|(_, end, _)| end.get_point() <= from);
+        let next_delta =
+            extras.deltas.get(delta_index).filter(|_| default_delta != StepDelta::Distrusted);
+        let mut delta = default_delta;
         let (mut step_effects, mut branching_count) = (Vec::new(), 0);
         'entries: for entry in entries {
             let range = cursor - self.outputs_start..entry.outputs_end - self.outputs_start;
@@ -282,6 +318,12 @@ impl UncommittedResults {
             input_index += u32::from(entry.position.timer_count == 0);
             (last, entry_count, cursor) = (entry, entry_count + 1, entry.outputs_end);
             let size_bytes = cursor - step_start + step_effects.len() as u64;
+            if let Some((start, _, changes)) =
+                next_delta.filter(|(_, end, _)| *end == entry.position)
+            {
+                delta = StepDelta::Changes { start: *start, changes };
+                break;
+            }
             if entry.is_snapshot_point || size_bytes >= MAX_STEP_OUTPUT_BYTES {
                 break;
             }
@@ -305,7 +347,7 @@ impl UncommittedResults {
             },
             effects: StepEffects(&step_effects),
             input_digest: inputs.map(|entry| entry.input_digest).sum(),
-            delta: Default::default(),
+            delta,
             timers: summary.map(|summary| StepTimers {
                 timer_count,
                 summary,
@@ -328,7 +370,7 @@ fn select_step_entries(entries: &[Entry]) -> &[Entry] {
 
 #[cfg(test)]
 mod tests {
-    use tailfold_protocol::{DeploymentId, Digest, InputOffset, OutputOffset, records::OutputBody};
+    use tailfold_protocol::{DeploymentId, Digest, OutputOffset, records::OutputBody};
 
     use super::*;
 
@@ -364,7 +406,13 @@ mod tests {
         let mut from = FoldPoint::from(offset);
         let mut steps = StepBatch::default();
         while from < results.get_end() {
-            from = results.encode_step(Default::default(), from, &mut Vec::new(), &mut steps);
+            from = results.encode_step(
+                Default::default(),
+                from,
+                StepDelta::Untracked,
+                &mut Vec::new(),
+                &mut steps,
+            );
         }
         steps
     }

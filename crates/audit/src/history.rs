@@ -7,6 +7,7 @@ use futures_util::{StreamExt, TryStreamExt, stream};
 use tailfold_client::Client;
 use tailfold_protocol::{
     AppId, DeploymentId, Error, InputOffset, Timestamp,
+    delta::DeltaBatch,
     deployment::{Boundary, Deployment},
     limits::MAX_CHUNK_BYTES,
     pause::Skip,
@@ -48,6 +49,8 @@ pub struct WorkloadHistory {
     deployments: Vec<Deployment>,
     /// `false` saves the search for a snapshot.
     may_have_snapshots: bool,
+    /// The end of the latest delta, or 0.
+    delta_offset: InputOffset,
 }
 
 impl WorkloadHistory {
@@ -93,7 +96,14 @@ impl WorkloadHistory {
         .ok_or_else(|| Error::NotFound(format!("workload {:?}", source.key)))?;
         // Read after `info`, so that it has every deployment that `info` names.
         let deployments = source.list_deployments().await?;
-        let WorkloadInfo { position: committed, initial_deployment, boundaries, skips, .. } = info;
+        let WorkloadInfo {
+            position: committed,
+            initial_deployment,
+            boundaries,
+            skips,
+            delta_offset,
+            ..
+        } = info;
 
         let last = committed.next_input_offset;
         let resolve_point = |first, point, input_count: Option<InputOffset>| match point {
@@ -145,6 +155,7 @@ impl WorkloadHistory {
             initial_deployment,
             deployments,
             may_have_snapshots: true,
+            delta_offset,
         })
     }
 
@@ -168,6 +179,7 @@ impl WorkloadHistory {
             initial_deployment: info.initial_deployment,
             deployments,
             may_have_snapshots: info.snapshot_offset.0 > 0,
+            delta_offset: info.delta_offset,
         }
     }
 
@@ -203,19 +215,38 @@ impl WorkloadHistory {
     async fn prepare_workload(
         &self,
         snapshot: Option<SnapshotRecord>,
+        deltas: DeltaBatch,
     ) -> Result<DeferredJob<Workload>, AuditError> {
         let Some(SnapshotRecord { manifest, chunk_offsets, .. }) = snapshot else {
             let program = self.load_program(self.initial_deployment).await?.program;
             return Ok(DeferredJob::new(move || Ok(Workload::new(&program)?)));
         };
         let program = self.load_program(manifest.running_deployment).await?.program;
-        self.auditor.reservation.reserve_memory(chunk_offsets.len() * MAX_CHUNK_BYTES).await?;
+        self.auditor
+            .reservation
+            .reserve_memory(chunk_offsets.len() * MAX_CHUNK_BYTES + deltas.get_size_bytes())
+            .await?;
         let reads = stream::iter(chunk_offsets).map(|offset| self.source.read_chunk(offset));
         let chunks: Vec<Bytes> = reads.buffered(CONCURRENT_CHUNK_READS).try_collect().await?;
-        let restore = move || match Workload::restore(&program, &manifest, &chunks) {
+        let offset = manifest.position.next_input_offset;
+        let restore = move || {
+            if deltas.is_empty() {
+                return Workload::restore(&program, &manifest, &chunks);
+            }
+            let mut workload = Workload::restore_tracked(&program, &manifest, &chunks)?;
+            deltas
+                .iter()
+                .map_while(Result::ok)
+                .try_for_each(|delta| workload.apply_delta(&delta))?;
+            workload.stop_tracking();
+            Ok(workload)
+        };
+        let restore = move || match restore() {
             Err(
-                error @ (RuntimeError::InvalidSnapshot(_) | RuntimeError::ModuleMismatch { .. }),
-            ) => Err(create_mismatch(manifest.position.next_input_offset, error.to_string())),
+                error @ (RuntimeError::InvalidSnapshot(_)
+                | RuntimeError::InvalidDelta(_)
+                | RuntimeError::ModuleMismatch { .. }),
+            ) => Err(create_mismatch(offset, error.to_string())),
             result => Ok(result?),
         };
         Ok(DeferredJob::new(restore))
@@ -259,10 +290,12 @@ impl WorkloadHistory {
             true => self.source.find_snapshot(WorkloadQuery::SnapshotAtOrBefore { offset }).await?,
             false => None,
         };
-        let start = snapshot
+        let mut start = snapshot
             .as_ref()
             .map(|found| found.manifest.position.next_input_offset)
             .unwrap_or_default();
+        let through = if snapshot.is_some() { offset.min(self.delta_offset) } else { start };
+        let deltas = self.source.read_deltas(&mut start, through).await?;
         self.auditor.reservation.reserve_memory(estimate_span_bytes(start..self.range.end)).await?;
         let (first_compared_offset, chain_check) =
             self.find_first_compared_offset(start..offset).await?;
@@ -275,7 +308,7 @@ impl WorkloadHistory {
 
         let migrations = self.load_migrations(start..self.range.end).await?;
         let (key, skips, committed) = (self.source.key.clone(), self.skips.clone(), self.committed);
-        let job = self.prepare_workload(snapshot).await?.add_step(move |mut workload| {
+        let job = self.prepare_workload(snapshot, deltas).await?.add_step(move |mut workload| {
             workload.set_skips(&skips);
             workload.set_key(key.as_str());
             Ok(Replay::new(workload, migrations))

@@ -9,6 +9,7 @@ use bytes::Bytes;
 use tailfold_client::Client;
 use tailfold_protocol::{
     AppId, ChunkOffset, Error, InputOffset, OutputOffset, Timestamp,
+    delta::DeltaBatch,
     deployment::Deployment,
     records::{InputBatch, OutputBatch},
     shard::{ShardResponse, WorkloadQuery},
@@ -87,6 +88,21 @@ impl WorkloadSource {
 
     pub async fn read_chunk(&self, offset: ChunkOffset) -> Result<Bytes, Error> {
         run_query!(self, WorkloadQuery::Chunk { offset }, Bytes)
+    }
+
+    /// Returns the deltas that lead from `offset` toward `through`, and advances `offset` past them.
+    pub async fn read_deltas(
+        &self,
+        offset: &mut InputOffset,
+        through: InputOffset,
+    ) -> Result<DeltaBatch, Error> {
+        let (mut deltas, mut next_page) = (DeltaBatch::default(), Some(*offset));
+        while let Some(after) = next_page.filter(|after| *after < through) {
+            let page: Result<_, Error> =
+                run_query!(self, WorkloadQuery::Deltas { after, through }, Deltas);
+            next_page = deltas.extend_chain(&page?, offset);
+        }
+        Ok(deltas)
     }
 
     /// Repeats `attempt` if trimming or thinning removed data while it ran. The next attempt

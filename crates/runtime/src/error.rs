@@ -30,6 +30,8 @@ pub enum RuntimeError {
     InvalidModule(String),
     #[error("invalid snapshot: {0}")]
     InvalidSnapshot(String),
+    #[error("invalid delta: {0}")]
+    InvalidDelta(String),
     #[error("input out of order: expected_offset={expected}, actual_offset={actual}")]
     OffsetMismatch { expected: InputOffset, actual: InputOffset },
 }

@@ -195,6 +195,39 @@ impl Instance {
         Ok(())
     }
 
+    /// `index` must be within the memory.
+    #[inline]
+    pub fn edit_page(
+        &mut self,
+        index: usize,
+        edit: impl FnOnce(&mut Page),
+    ) -> Result<(), RuntimeError> {
+        if let Memory::Dense(memory, _) = &mut self.memory {
+            edit(&mut memory.get_bytes_mut().as_chunks_mut().0[index]);
+            return Ok(());
+        }
+        let mut page = *self.program.get_initial_memory().get_page(index);
+        self.read_changed_page(index)
+            .into_iter()
+            .for_each(|changed| page.copy_from_slice(&changed));
+        edit(&mut page);
+        self.write_page(index, &page)
+    }
+
+    /// Extends the memory with zeros to `memory_bytes`.
+    pub fn grow_memory(&mut self, memory_bytes: usize) -> Result<(), RuntimeError> {
+        assert!(
+            memory_bytes >= self.get_memory_bytes(),
+            "a memory shrinks to {memory_bytes} bytes"
+        );
+        check_monitor(|monitor| monitor.reserve_memory(memory_bytes))?;
+        match &mut self.memory {
+            Memory::Sparse(memory, _) => memory.grow_to(memory_bytes),
+            Memory::Dense(memory, _) => memory.set_size(memory_bytes)?,
+        }
+        Ok(())
+    }
+
     /// Returns the bits of each mutable guest global.
     #[inline]
     pub fn get_globals(&self) -> &[u128] {

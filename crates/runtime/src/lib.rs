@@ -14,6 +14,7 @@ mod call;
 mod chain;
 mod compile_cache;
 mod data_image;
+mod delta;
 mod effects;
 mod engine;
 mod error;

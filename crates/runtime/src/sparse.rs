@@ -92,6 +92,11 @@ impl SparseMemory {
         self.lines.capacity() * size_of::<ChangedLine>()
     }
 
+    pub fn grow_to(&mut self, size_bytes: usize) {
+        self.version.change_count += 1;
+        self.size_bytes = size_bytes;
+    }
+
     pub fn exceeds_line_limit(&self, initial: &InitialMemory) -> bool {
         exceeds_line_limit(initial, self.size_bytes, self.lines.len())
     }

@@ -97,6 +97,16 @@ pub(crate) struct Setter {
 pub struct PendingTimers {
     table: Option<Arc<TimerTable>>,
     clock: TimerClock,
+    /// The timers that were set, fired or removed since the last delta, while changes are tracked.
+    changed_ids: Option<Arc<BTreeSet<TimerId>>>,
+}
+
+/// The timers' part of a delta. This is a stored format.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct TimerChanges {
+    timers: Vec<(TimerId, Option<Timer>)>,
+    /// Without timers, no later result depends on the clock.
+    clock: Option<TimerClock>,
 }
 
 fn list_changes(effects: &[u8]) -> impl Iterator<Item = (TimerId, Option<Timestamp>)> {
@@ -219,6 +229,9 @@ impl PendingTimers {
     }
 
     fn replace_timer(&mut self, timer_id: TimerId, timer: Option<Timer>) {
+        if let Some(changed_ids) = &mut self.changed_ids {
+            Arc::make_mut(changed_ids).insert(timer_id);
+        }
         let table = Arc::make_mut(self.table.get_or_insert_default());
         table.replace_timer(timer_id, timer);
         self.table.take_if(|table| table.by_id.is_empty());
@@ -318,6 +331,39 @@ impl PendingTimers {
         let replaced_count = changes.keys().filter_map(|id| timers?.get(id)).count();
         let new_count = count - replaced_count + changes.values().flatten().count();
         (new_count > max_count.max(count)).then_some(Fault::Memory(memory_bytes))
+    }
+
+    /// Forgets the changes so far.
+    pub(crate) fn set_tracking(&mut self, is_tracking: bool) {
+        self.changed_ids = is_tracking.then(Arc::default);
+    }
+
+    pub(crate) fn count_changes(&self) -> usize {
+        self.changed_ids.as_ref().map_or(0, |changed_ids| changed_ids.len())
+    }
+
+    pub(crate) fn take_changes(&mut self) -> TimerChanges {
+        let changed_ids = Arc::make_mut(self.changed_ids.as_mut().expect("changes are tracked"));
+        let find_timer = |timer_id| self.table.as_ref()?.by_id.get(&timer_id).copied();
+        let timers = std::mem::take(changed_ids).into_iter().map(|id| (id, find_timer(id)));
+        TimerChanges { timers: timers.collect(), clock: self.table.as_ref().map(|_| self.clock) }
+    }
+
+    /// Counts the timers of an earlier result of [`Self::take_changes`] as changed again.
+    pub(crate) fn repeat_changes(&mut self, changes: &TimerChanges) {
+        let changed_ids = Arc::make_mut(self.changed_ids.as_mut().expect("changes are tracked"));
+        changed_ids.extend(changes.timers.iter().map(|(timer_id, _)| timer_id));
+    }
+
+    pub(crate) fn apply_changes(&mut self, changes: TimerChanges) {
+        changes
+            .timers
+            .into_iter()
+            .for_each(|(timer_id, timer)| self.replace_timer(timer_id, timer));
+        self.clock = changes.clock.unwrap_or_default();
+        if self.count_changes() > 0 {
+            self.set_tracking(true);
+        }
     }
 
     /// Returns what a snapshot stores. The state digest fixes the order, which for the timers of

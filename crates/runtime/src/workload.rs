@@ -6,6 +6,7 @@
 //! - A rejection, a query and a failed migration leave the memory bit for bit unchanged.
 //! - A rejected input or timer has no effects. A timer that faults is kept for a redrive.
 
+mod deltas;
 mod transaction;
 
 use std::time::Duration;
@@ -25,12 +26,16 @@ use crate::{
     CapturedSnapshot, PendingTimers, Program, QueryError, RuntimeError,
     call::{Call, Fault},
     chain,
+    delta::ChangeTracker,
     effects::WorkloadKey,
     instance::Instance,
     migration::{LossCheck, Migration, MigrationFailure, StateLoss, Transfer},
     program::compute_state_budget,
-    snapshot::{Capture, restore_instance},
+    snapshot::{Capture, RestoredState, restore_instance},
 };
+
+/// This much memory adds nothing measurable to the time of a snapshot or a restore.
+const SMALL_MEMORY_BYTES: usize = 192 << 10;
 
 /// The work since the last restore or `begin_snapshot`.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -54,6 +59,9 @@ pub struct Workload {
     replay_cost: ReplayCost,
     query_gas: u64,
     capture: Option<Box<Capture>>,
+    tracker: Option<Box<ChangeTracker>>,
+    /// The memory that had its initial content at the last snapshot, or at the instance's creation.
+    unchanged_bytes: usize,
     fault_detail: Option<Box<str>>,
     /// The skips that the position has not passed, the next one last.
     skips: Vec<Skip>,
@@ -76,13 +84,32 @@ impl Workload {
         manifest: &SnapshotManifest,
         chunks: &[Bytes],
     ) -> Result<Self, RuntimeError> {
-        let (instance, timers) = restore_instance(program, manifest, chunks)?;
-        Ok(Self { timers, ..Self::from_instance(instance, manifest.position) })
+        Ok(Self::from_snapshot(restore_instance(program, manifest, chunks, false)?, manifest))
+    }
+
+    /// Like [`Self::restore`], but tracks changes, and checks the result of each applied delta.
+    pub fn restore_tracked(
+        program: &Program,
+        manifest: &SnapshotManifest,
+        chunks: &[Bytes],
+    ) -> Result<Self, RuntimeError> {
+        Ok(Self::from_snapshot(restore_instance(program, manifest, chunks, true)?, manifest))
+    }
+
+    fn from_snapshot(state: RestoredState, manifest: &SnapshotManifest) -> Self {
+        let RestoredState { instance, timers, changed_bytes, checksums } = state;
+        let unchanged_bytes = instance.get_memory_bytes().saturating_sub(changed_bytes);
+        let mut workload =
+            Self { timers, unchanged_bytes, ..Self::from_instance(instance, manifest.position) };
+        checksums.into_iter().for_each(|checksums| workload.track_with_checksums(checksums));
+        workload
     }
 
     fn from_instance(instance: Instance, position: Position) -> Self {
         let replay_cost = ReplayCost::default();
         Self {
+            unchanged_bytes: instance.get_program().get_initial_memory_bytes(),
+            tracker: None,
             instance,
             position,
             replay_cost,
@@ -179,11 +206,15 @@ impl Workload {
         if let Some(capture) = &mut self.capture {
             capture.scan_pages(&self.instance, usize::MAX);
         }
+        self.stop_tracking();
         self.fault_detail = None;
         let verdict = match self.transfer_state(target, check)? {
             Ok(Transfer { instance, loss }) => {
                 match instance {
-                    Some(instance) => self.instance = instance,
+                    Some(instance) => {
+                        self.instance = instance;
+                        self.unchanged_bytes = target.get_initial_memory_bytes();
+                    }
                     None => self.instance.set_program(target),
                 }
                 loss.map_or(MigrationVerdict::Migrated, |loss| MigrationVerdict::ChangedState {
@@ -326,12 +357,26 @@ impl Workload {
         self.instance.estimate_resident_bytes()
     }
 
-    /// Estimates the CPU time to capture and encode a snapshot. A restore costs about the same.
+    /// Estimates the size of the pages that differ from the initial memory: those of the last snapshot,
+    /// and the growth since then.
+    #[inline]
+    pub fn estimate_changed_bytes(&self) -> usize {
+        self.get_memory_bytes() - self.unchanged_bytes
+    }
+
+    /// Estimates the CPU time to restore a snapshot of this state.
+    #[inline]
+    pub fn estimate_restore_duration(&self) -> Duration {
+        // The pages of a small state are mostly stack and unused heap, which compress quickly.
+        let dense_bytes = self.estimate_changed_bytes().saturating_sub(SMALL_MEMORY_BYTES) as u64;
+        Duration::from_nanos(50_000 + 3 * dense_bytes + 100 * self.timers.get_count() as u64)
+    }
+
+    /// Estimates the CPU time to capture and encode a snapshot, which also scans the unchanged pages.
     #[inline]
     pub fn estimate_snapshot_duration(&self) -> Duration {
-        // A small memory is mostly stack, constants and unused heap, which a scan skips quickly.
-        let dense_bytes = self.get_memory_bytes().saturating_sub(192 << 10) as u64;
-        Duration::from_nanos(50_000 + 3 * dense_bytes + 100 * self.timers.get_count() as u64)
+        let scanned_bytes = self.unchanged_bytes.saturating_sub(SMALL_MEMORY_BYTES) as u64;
+        self.estimate_restore_duration() + Duration::from_nanos(scanned_bytes / 4)
     }
 
     /// Starts a copy-on-write capture of the current position and resets the replay cost. Inputs
@@ -346,7 +391,11 @@ impl Workload {
     /// `None` if it is incomplete or if no capture is in progress.
     pub fn continue_snapshot(&mut self, budget_bytes: usize) -> Option<CapturedSnapshot> {
         self.capture.as_mut()?.scan_pages(&self.instance, budget_bytes);
-        self.capture.take_if(|capture| capture.is_complete()).map(|capture| capture.into_snapshot())
+        let snapshot = self.capture.take_if(|capture| capture.is_complete())?.into_snapshot();
+        if snapshot.get_position().deployment == self.position.deployment {
+            self.unchanged_bytes = snapshot.get_memory_bytes() - snapshot.count_changed_bytes();
+        }
+        Some(snapshot)
     }
 
     /// Captures the current position in one call and resets the replay cost.

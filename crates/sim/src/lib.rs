@@ -41,8 +41,14 @@ pub use scenarios::run_old_disk_scenario;
 pub use variant::Variant;
 
 use rand::RngExt;
+use tailfold_agent::StateOrigin;
 
-use crate::{check::AppendState, profile::Profile, simulation::Simulation, world::Scheduler};
+use crate::{
+    check::{AppendState, StateMonitor},
+    profile::Profile,
+    simulation::Simulation,
+    world::Scheduler,
+};
 
 /// What a run without violations did.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
@@ -82,7 +88,12 @@ pub fn run_variant(seed: u64, variant: Variant) -> Result<RunSummary, Violation>
         kafka::adapt_profile(&mut profile, &mut scheduler);
     }
     tracing::info!(seed, ?profile);
-    let mut simulation = Simulation::start(profile, scheduler)?;
+    let mut simulation = Simulation::start_adapted(profile, scheduler, |config| {
+        // The guests are too cheap to get deltas otherwise.
+        config.agent.delta_interval_for_tests =
+            [Some(1), Some(2), Some(5), None][(seed / 4 % 4) as usize];
+        config.agent.state_observer_for_tests = Some(StateMonitor::observe_state);
+    })?;
     for round_index in 0..simulation.profile.round_count {
         if round_index > 0 && variant.has_restores() {
             simulation.restore_cluster()?;
@@ -151,6 +162,11 @@ fn summarize_run(
             history.workloads.iter().map(|workload| workload.trims.len() as u64).sum(),
         ),
         ("replays from a snapshot", history.restored_snapshot_count),
+        (
+            "states compared after a snapshot",
+            StateMonitor::count_comparisons(StateOrigin::Snapshot),
+        ),
+        ("states compared after deltas", StateMonitor::count_comparisons(StateOrigin::Deltas)),
         ("simulated seconds", world.scheduler.now.0 / 1_000_000),
         ("step verdicts", world.monitor.step_verdict_count),
         ("delivered messages", transfers.totals.received_count as u64),

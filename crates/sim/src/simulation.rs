@@ -14,12 +14,12 @@ use tailfold_protocol::{
 };
 
 use crate::{
-    check::{Recording, Violation, ensure, fail},
+    check::{Recording, StateMonitor, Violation, ensure, fail},
     faults::FaultSchedule,
     kafka::KafkaClients,
     profile::Profile,
     traffic::Traffic,
-    world::{Scheduler, World},
+    world::{ProcessConfig, Scheduler, World},
 };
 
 /// The client that the checks use. No fault affects it.
@@ -42,10 +42,20 @@ pub struct Simulation {
 
 impl Simulation {
     /// Creates the cluster, starts its nodes and deploys the first module.
-    pub fn start(profile: Profile, mut scheduler: Scheduler) -> Result<Self, Violation> {
+    pub fn start(profile: Profile, scheduler: Scheduler) -> Result<Self, Violation> {
+        Self::start_adapted(profile, scheduler, |_| ())
+    }
+
+    pub fn start_adapted(
+        profile: Profile,
+        mut scheduler: Scheduler,
+        adapt_config: impl FnOnce(&mut ProcessConfig),
+    ) -> Result<Self, Violation> {
         let mut config = profile.draw_process_config(&mut scheduler);
         let is_upgrade = profile.variant.has_upgrade();
         config.agent.defect_for_tests = profile.variant.get_agent_defect();
+        adapt_config(&mut config);
+        StateMonitor::start_run();
         if is_upgrade {
             std::sync::Arc::make_mut(&mut config.initial_map).active_version =
                 FormatVersion::OLDEST_LIVE;

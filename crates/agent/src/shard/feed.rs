@@ -93,9 +93,9 @@ fn handle_item(scope: &mut Scope<'_>, slots: &mut Slots, queues: &mut Queues, it
             slot.handle_refusal(scope, verdict, end, position);
             slot
         }
-        FeedItem::Progress { workload, position, is_snapshot_point, .. } => {
+        FeedItem::Progress { workload, position, is_snapshot_point, is_tracked } => {
             let Some(slot) = slots.find_slot(workload) else { return };
-            slot.handle_progress(scope, position, is_snapshot_point);
+            slot.handle_progress(scope, position, is_snapshot_point, is_tracked);
             slot
         }
         FeedItem::Assign(assignment) => {
@@ -123,7 +123,15 @@ fn handle_item(scope: &mut Scope<'_>, slots: &mut Slots, queues: &mut Queues, it
             slot.request_snapshot();
             slot
         }
-        FeedItem::Delta { .. } | FeedItem::SnapshotDue(_) => return,
+        FeedItem::Delta { workload, delta } => {
+            let Some(slot) = slots.find_slot(workload) else { return };
+            slot.handle_delta(scope, &delta);
+            slot
+        }
+        FeedItem::SnapshotDue(workload) => {
+            slots.find_slot(workload).into_iter().for_each(|slot| slot.handle_due_snapshot(scope));
+            return;
+        }
         FeedItem::Probe => return scope.port.is_report_due = true,
         FeedItem::Query(query) => {
             scope.port.is_report_due = true;

@@ -38,6 +38,7 @@ impl Slot {
     pub fn evict(&mut self, scope: &mut Scope<'_>) {
         self.discard_instance(scope);
         self.inputs = InputQueue::default();
+        self.deltas.clear_queue();
         self.account_bytes(scope);
     }
 
@@ -93,7 +94,10 @@ impl Slot {
             }
             InstanceState::Absent => (0, 0),
         };
-        let (usage, input_bytes) = (scope.usage.get_mut(self.app), self.inputs.get_size_bytes());
+        let (usage, input_bytes) = (
+            scope.usage.get_mut(self.app),
+            self.inputs.get_size_bytes() + self.deltas.get_size_bytes(),
+        );
         assert!(
             usage.result_bytes >= self.accounted_result_bytes
                 && usage.input_bytes >= self.footprint.input_bytes,
@@ -134,8 +138,11 @@ impl Slot {
             Some(_) => is_surplus && self.is_idle(),
         };
         // The next input would wait for the restore that the standby is there to avoid.
-        let is_slow_to_restore = (self.get_instance())
-            .is_some_and(|instance| instance.schedule.is_slow_to_restore(&scope.host.config));
+        let is_slow_to_restore = (self.get_instance()).is_some_and(|instance| {
+            instance
+                .schedule
+                .is_slow_to_restore(&scope.host.config, instance.workload.is_tracking())
+        });
         let is_evicted = match self.is_idle() {
             true => is_surplus || (idle_duration >= idle_timeout && !is_slow_to_restore),
             false => is_surplus && is_forced && self.has_committed && self.get_instance().is_some(),

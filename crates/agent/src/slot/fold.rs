@@ -240,7 +240,7 @@ impl Slot {
                     self.heavy_until = self.heavy_until.min(scope.now + HEAVY_DURATION);
                 }
             }
-            Err(error) => self.handle_failure(scope, error),
+            Err(error) => self.handle_runtime_error(scope, error),
         }
         self.account_bytes(scope);
     }

@@ -2,7 +2,7 @@
 //!
 //! This module tracks the committed position and sends steps. `fold` advances the instance, `job`
 //! lends it to another thread, `restore` obtains it and its missing inputs, `snapshot` captures it,
-//! `query` reads it, and `eviction` frees it.
+//! `delta` stores and applies its changes, `query` reads it, and `eviction` frees it.
 //!
 //! # Invariants
 //!
@@ -12,6 +12,7 @@
 //!   point. A refusal alone never discards it.
 //! - Nothing that depends on an uncommitted input outlives the connection that delivered it.
 
+mod delta;
 mod eviction;
 mod fold;
 mod job;
@@ -27,6 +28,7 @@ use std::{fmt::Display, sync::Arc, time::Duration};
 use tailfold_protocol::{
     AppId, DeploymentId, Digest, InputOffset, MonotonicTime, Timestamp, WorkloadIndex,
     agent::{Assignment, AssignmentRole, Notice},
+    delta::StepDelta,
     deployment::Boundary,
     pause::{Revision, Skip},
     prefetch::prefetch_range,
@@ -35,11 +37,11 @@ use tailfold_protocol::{
     timer::FoldPoint,
 };
 
+use self::{delta::DeltaState, restore::Restore, snapshot::SnapshotState};
 pub use self::{
     query::send_reply,
     queue_flags::{Queue, QueueFlags, WakeCondition},
 };
-use self::{restore::Restore, snapshot::SnapshotState};
 use crate::{
     SpeculationDefect, inputs::InputQueue, instance::WorkloadInstance, load::WorkloadLoad,
     memory::Footprint, priority::Priority, scope::Scope,
@@ -123,6 +125,7 @@ pub struct Slot {
     /// A committed position that the instance has not been compared with.
     unverified: Option<Box<Position>>,
     snapshot: SnapshotState,
+    deltas: DeltaState,
     swept_at: MonotonicTime,
     retry_at: MonotonicTime,
     initial_deployment: DeploymentId,
@@ -162,6 +165,7 @@ impl Slot {
             is_next_input_long: false,
             has_committed: false,
             snapshot: SnapshotState::default(),
+            deltas: DeltaState::default(),
             queries: None,
             unverified: None,
             retry_at: MonotonicTime(0),
@@ -248,6 +252,7 @@ impl Slot {
     pub fn release(&mut self, scope: &mut Scope<'_>) {
         self.refuse_queries(scope);
         (self.role, self.used_at, self.inputs) = (None, scope.now, InputQueue::default());
+        self.deltas.clear_queue();
         self.account_bytes(scope);
     }
 
@@ -335,8 +340,14 @@ impl Slot {
         scope: &mut Scope<'_>,
         position: Position,
         is_snapshot_point: bool,
+        is_tracked: bool,
     ) {
+        self.deltas.record_progress(is_tracked);
+        if !is_tracked && !self.is_owner() {
+            self.get_instance().into_iter().for_each(|instance| instance.workload.stop_tracking());
+        }
         if is_snapshot_point
+            && !is_tracked
             && self.role == Some(AssignmentRole { is_owner: false, takes_snapshots: true })
         {
             let targets = &mut self.snapshot.targets;
@@ -363,6 +374,7 @@ impl Slot {
             self.verify_position(scope);
         }
         if self.role.is_some() {
+            self.plan_delta(scope);
             self.plan_snapshot(scope);
         }
         let can_send = self.can_send_results();
@@ -379,12 +391,18 @@ impl Slot {
             if self.sent <= start {
                 (self.sent, self.is_awaiting_verdicts) = (start, false);
             }
+            let default_delta = match instance.workload.is_tracking() {
+                true => StepDelta::Pending,
+                false if self.deltas.is_distrusted => StepDelta::Distrusted,
+                false => StepDelta::Untracked,
+            };
             while can_send && !self.is_awaiting_verdicts && self.sent < results.get_end() {
                 assert!(self.sent >= self.committed, "a step would resend committed results");
                 let steps = &mut port.report.steps;
                 self.sent = results.encode_step(
                     (self.index, self.revision),
                     self.sent,
+                    default_delta,
                     &mut port.scratch,
                     steps,
                 );
@@ -400,7 +418,8 @@ impl Slot {
     }
 
     fn verify_position(&mut self, scope: &mut Scope<'_>) {
-        let InstanceState::Present(instance) = &self.instance else { return };
+        let InstanceState::Present(instance) = &mut self.instance else { return };
+        instance.repeat_deltas(self.committed);
         let Some(committed) =
             self.unverified.take_if(|position| position.get_point() <= instance.get_point())
         else {

@@ -1,4 +1,4 @@
-//! Obtains a workload's instance and the inputs that it lacks from the shard.
+//! Obtains a workload's instance and the deltas and inputs that it lacks from the shard.
 
 use bytes::Bytes;
 use tailfold_protocol::{
@@ -33,6 +33,8 @@ pub(super) struct Restore {
     /// `None` for a workload that starts from its initial state.
     snapshot: Option<SnapshotRecord>,
     chunks: Vec<Option<Bytes>>,
+    /// Whether the workload has had deltas, so that the instance continues them.
+    is_tracked: bool,
     started_at: MonotonicTime,
 }
 
@@ -70,7 +72,7 @@ impl Slot {
             if !scope.host.memory.can_begin_restore(self.app, self.get_priority()) {
                 return WakeCondition::RestoreMemory;
             }
-            self.begin_restore(scope, None, Vec::new());
+            self.begin_restore(scope, None, Vec::new(), false);
         }
         let InstanceState::Restoring(restore) = &mut self.instance else {
             return WakeCondition::Event;
@@ -111,17 +113,32 @@ impl Slot {
             metrics::histogram!("tailfold_agent_restore_seconds")
                 .record(scope.now.duration_since(restore.started_at));
         }
-        let (offset, snapshot) = (restore.get_offset(), restore.snapshot.take());
+        let (mut offset, snapshot) = (restore.get_offset(), restore.snapshot.take());
+        let is_tracked = restore.is_tracked && !self.deltas.is_distrusted;
         let chunks: Vec<_> = restore.chunks.drain(..).flatten().collect();
         let (skips, key) = (self.skips.clone(), self.key.clone());
+        let observer = scope.host.config.state_observer_for_tests;
+        let mut delta_runs = Vec::new();
+        while let Some(run) = self.deltas.get_queue().and_then(|queue| queue.take_run(offset)) {
+            offset = run.get_end();
+            delta_runs.push(run);
+        }
         let create_instance = move || {
             let mut workload = match snapshot {
+                Some(snapshot) if is_tracked => {
+                    Workload::restore_tracked(&program, &snapshot.manifest, &chunks)?
+                }
                 Some(snapshot) => Workload::restore(&program, &snapshot.manifest, &chunks)?,
                 None => Workload::new(&program)?,
             };
+            drop(chunks);
             workload.set_skips(&skips);
             workload.set_key(key);
-            Ok::<_, tailfold_runtime::RuntimeError>(Box::new(WorkloadInstance::new(workload)))
+            let mut instance = Box::new(WorkloadInstance::new(workload, observer));
+            delta_runs
+                .into_iter()
+                .try_for_each(|run| instance.apply_deltas(&run))
+                .map(|()| instance)
         };
         // A takeover uses all cores, and leaves the event loop to the workloads that are running.
         if let Some(request) = request {
@@ -139,7 +156,7 @@ impl Slot {
         match create_instance() {
             Ok(instance) => self.instance = InstanceState::Present(instance),
             Err(error) => {
-                self.handle_failure(scope, error);
+                self.handle_runtime_error(scope, error);
                 return WakeCondition::Retry;
             }
         }
@@ -151,8 +168,11 @@ impl Slot {
         scope: &mut Scope<'_>,
         snapshot: Option<SnapshotRecord>,
         chunks: Vec<Bytes>,
+        is_tracked: bool,
     ) {
         self.discard_instance(scope);
+        self.snapshot.stored_bytes =
+            snapshot.as_ref().map_or(0, |snapshot| snapshot.size_bytes as usize);
         // The shard has no later snapshot to offer, so `discard_outdated_instance` keeps this one.
         self.snapshot.assigned_point = Default::default();
         let mut chunks: Vec<_> = chunks.into_iter().map(Some).collect();
@@ -165,18 +185,22 @@ impl Slot {
                 offset: *offset,
             });
         }
-        self.instance =
-            InstanceState::Restoring(Box::new(Restore { snapshot, chunks, started_at: scope.now }));
+        self.instance = InstanceState::Restoring(Box::new(Restore {
+            snapshot,
+            chunks,
+            is_tracked,
+            started_at: scope.now,
+        }));
     }
 
     /// Returns the offset of the first input that the instance will need from the queue.
     pub(super) fn get_needed_offset(&self) -> Option<InputOffset> {
-        match &self.instance {
-            InstanceState::Absent => None,
-            InstanceState::Restoring(restore) => Some(restore.get_offset()),
-            InstanceState::InJob { end, .. } => Some(*end),
-            InstanceState::Present(instance) => Some(instance.get_offset()),
-        }
+        Some(self.deltas.follow_deltas(match &self.instance {
+            InstanceState::Absent => return None,
+            InstanceState::Restoring(restore) => restore.get_offset(),
+            InstanceState::InJob { end, .. } => *end,
+            InstanceState::Present(instance) => instance.get_offset(),
+        }))
     }
 
     /// Requests the snapshot or the next missing inputs.
@@ -220,6 +244,7 @@ impl Slot {
             (scope.port, scope.network),
             (self.app, self.index, self.get_priority()),
             range,
+            !self.deltas.is_distrusted,
         );
         WakeCondition::Event
     }
@@ -231,7 +256,7 @@ impl Slot {
         from: Option<InputOffset>,
         result: Result<Box<RestoreData>, Error>,
     ) {
-        let RestoreData { snapshot, chunks, inputs, .. } = match result {
+        let RestoreData { snapshot, chunks, inputs, deltas } = match result {
             Ok(history) if self.role.is_some() => *history,
             Ok(_) => return,
             Err(error) => return self.handle_read_error(scope, error),
@@ -253,8 +278,9 @@ impl Slot {
             {
                 return;
             }
-            self.begin_restore(scope, snapshot, chunks);
+            self.begin_restore(scope, snapshot, chunks, deltas.is_some());
         }
+        deltas.iter().for_each(|deltas| self.deltas.push_batch(deltas));
         InputRun::from_batch(inputs).into_iter().for_each(|run| self.inputs.insert_run(run));
         self.account_bytes(scope);
     }

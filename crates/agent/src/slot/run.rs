@@ -15,10 +15,10 @@ impl Slot {
             return WakeCondition::Retry;
         }
         self.discard_outdated_instance(scope);
-        let condition = self
-            .restore_instance(scope)
-            .min(self.answer_queries(scope))
-            .min(self.fold_inputs(scope));
+        let mut condition = self.restore_instance(scope).min(self.apply_deltas(scope));
+        if condition != WakeCondition::Run {
+            condition = condition.min(self.answer_queries(scope)).min(self.fold_inputs(scope));
+        }
         let had_instance = !matches!(self.instance, InstanceState::Absent);
         let fold_limit = self.get_fold_limit();
         self.flush_results(scope);
@@ -49,13 +49,18 @@ impl Slot {
     }
 
     /// A standby stays at the committed position, so that it can stop at a snapshot point. It has none
-    /// among timers, so it enters a series of them as soon as the first has committed.
+    /// among timers, so it enters a series of them as soon as the first has committed. While the
+    /// owner stores deltas, it folds only to become ready, or to reach the start of the next delta.
     pub(super) fn get_fold_limit(&self) -> InputOffset {
         let committed_end = self.committed.offset + u64::from(self.committed.timer_count > 0);
-        match self.is_owner() {
-            true => self.input_tail,
-            false => (self.snapshot.targets.first())
-                .map_or(committed_end, |target| target.next_input_offset),
+        if self.is_owner() {
+            return self.input_tail;
+        }
+        let limit = (self.snapshot.targets.first())
+            .map_or(committed_end, |target| target.next_input_offset);
+        match self.deltas.find_fold_limit() {
+            Some(start) if !self.is_ready_notice_due => limit.min(start),
+            _ => limit,
         }
     }
 }

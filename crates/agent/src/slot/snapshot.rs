@@ -3,6 +3,9 @@
 //! The owner declares a snapshot point in a step. The agent that takes snapshots, which is the
 //! standby if there is one, captures that position and uploads it once it is committed.
 //!
+//! An owner that stores deltas takes its snapshots itself, because a standby's memory is then only a
+//! copy of those deltas.
+//!
 //! The shard accepts a position that no step declares only while it is the workload's position. A
 //! snapshot that missed its point therefore waits for the next one, or until the workload is idle.
 //!
@@ -14,7 +17,6 @@ use tailfold_protocol::{
     machine::JobClass,
     step::Position,
     timer::FoldPoint,
-    version::FormatVersion,
 };
 use tailfold_runtime::{CapturedSnapshot, EncodedSnapshot};
 
@@ -22,7 +24,7 @@ use super::{InstanceState, Slot, WakeCondition};
 use crate::{
     host::{Completion, JobResult},
     instance::WorkloadInstance,
-    schedule::LONG_REPLAY_NS,
+    schedule::{LONG_REPLAY_NS, SnapshotCost, SnapshotReason},
     scope::Scope,
     uploader::estimate_upload_duration,
 };
@@ -47,6 +49,10 @@ pub(super) struct SnapshotState {
     pub is_requested: bool,
     /// Whether a due snapshot was not taken. It is taken once the workload is idle, at the latest.
     pub is_deferred: bool,
+    /// Whether the leader has said that the deltas need a new snapshot.
+    pub is_chain_full: bool,
+    /// The size of the last snapshot that the slot encoded or restored.
+    pub stored_bytes: usize,
     /// Waits for the commit of its position.
     pub captured: Option<Box<CapturedSnapshot>>,
     is_encoding: bool,
@@ -112,12 +118,10 @@ impl Slot {
         let SnapshotState { stored_offset, assigned_point, input_ns, interval_ns, .. } =
             self.snapshot;
         let point = instance.get_point();
-        let input_count = stored_offset.0.saturating_sub(point.offset.0);
+        let input_count = stored_offset.0.saturating_sub(self.deltas.follow_deltas(point.offset).0);
         let mut timer_count = 0;
         // An assignment does not name the snapshot among timers, which is near its position.
-        if point < assigned_point
-            && scope.network.get_wire_version(scope.port.main) >= FormatVersion::V4
-        {
+        if point < assigned_point {
             let folded_count =
                 if point.offset == assigned_point.offset { point.timer_count } else { 0 };
             timer_count = u64::from(assigned_point.timer_count - folded_count);
@@ -139,11 +143,30 @@ impl Slot {
             (instance.get_offset(), &mut self.snapshot, &scope.host.config);
         let point = instance.get_point();
         let seed = scope.host.seed ^ u64::from(self.index.0);
-        instance.schedule.update_threshold(seed, || instance.workload.estimate_snapshot_duration());
-        state.interval_ns = instance.schedule.get_threshold_ns();
+        let workload = &instance.workload;
+        instance.schedule.update_threshold(seed, || SnapshotCost {
+            capture_duration: workload.estimate_snapshot_duration(),
+            restore_duration: workload.estimate_restore_duration(),
+            size_bytes: state.stored_bytes,
+        });
         let is_among_timers = point.timer_count > 0;
-        let budget = (is_among_timers && role.is_owner).then_some(&scope.host.timer_replay_budget);
-        instance.schedule.set_timer_budget(budget);
+        let is_tracking = workload.is_tracking();
+        let has_budget = role.is_owner && (is_among_timers || !is_tracking);
+        instance
+            .schedule
+            .update_budget(has_budget.then_some(&scope.host.replay_budget), is_among_timers);
+        state.interval_ns = instance.schedule.get_threshold_ns();
+        let can_track =
+            role.is_owner && scope.port.are_deltas_enabled && !self.deltas.is_distrusted;
+        let deployment = workload.get_position().deployment;
+        let reason = match is_tracking {
+            true if state.is_chain_full => SnapshotReason::FullChain,
+            true => SnapshotReason::None,
+            false if can_track && instance.schedule.should_try_tracking(config, deployment) => {
+                SnapshotReason::FirstDelta
+            }
+            false => SnapshotReason::Replay,
+        };
         let is_current = point == self.committed && offset == self.input_tail;
         let is_busy = instance.is_capturing || state.captured.is_some() || state.is_encoding;
         // The shard refuses the snapshot that this input has overtaken.
@@ -156,19 +179,18 @@ impl Slot {
             is_current && scope.now >= self.used_at + upload_duration * IDLE_UPLOAD_COUNT
         };
         let (is_due, is_declared) = if role.is_owner {
-            if !self.has_requested_standby && instance.schedule.is_slow_to_restore(config) {
+            if !self.has_requested_standby
+                && instance.schedule.is_slow_to_restore(config, reason != SnapshotReason::Replay)
+            {
                 self.has_requested_standby = true;
                 scope.port.push_notice(Notice::StandbyNeeded(self.index));
             }
             let is_unsent = point > self.sent.max(self.committed);
-            state.is_deferred |= instance.schedule.is_due(config, offset);
+            state.is_deferred |= instance.schedule.is_due(config, offset, reason);
             let is_due = (state.is_requested && (is_unsent || is_current))
                 || (state.is_deferred && (is_unsent || has_been_idle()));
-            let is_due_among_timers = || {
-                is_unsent
-                    && instance.schedule.is_due_among_timers()
-                    && scope.network.get_wire_version(scope.port.main) >= FormatVersion::V4
-            };
+            let is_due_among_timers =
+                || is_unsent && instance.schedule.is_due_among_timers(is_tracking);
             (if is_among_timers { is_due_among_timers() } else { is_due }, is_unsent)
         } else {
             state.is_requested = false;
@@ -182,8 +204,11 @@ impl Slot {
         if !is_due || (is_among_timers && !role.is_owner) {
             return;
         }
+        let will_track = can_track
+            && (is_tracking || (!is_among_timers && instance.schedule.is_worth_tracking(config)));
         // A standby cannot capture a position that no step declares.
         if role.takes_snapshots
+            || will_track
             || is_among_timers
             || (role.is_owner && offset == self.committed.offset)
         {
@@ -194,10 +219,16 @@ impl Slot {
             instance.is_capturing = true;
             state.undeclared_offset = (!is_declared).then_some(offset);
         }
+        if will_track {
+            instance.workload.start_tracking();
+            instance.schedule.record_tracking(deployment);
+            self.deltas.record_snapshot_activity(scope.now);
+        }
         instance.results.mark_snapshot_point();
         instance.schedule.restart_interval(offset);
         // An ordinary snapshot follows the series.
-        (state.is_requested, state.is_deferred) = (false, is_among_timers);
+        (state.is_requested, state.is_chain_full, state.is_deferred) =
+            (false, false, is_among_timers);
     }
 
     /// Continues a capture, and encodes it once its position is committed and verified.
@@ -249,6 +280,8 @@ impl Slot {
 
     pub(super) fn upload_snapshot(&mut self, scope: &mut Scope<'_>, snapshot: EncodedSnapshot) {
         self.snapshot.is_encoding = false;
+        self.snapshot.stored_bytes = snapshot.chunks.iter().map(|chunk| chunk.len()).sum();
+        self.deltas.record_snapshot_activity(scope.now);
         scope.host.metrics.snapshots.increment(1);
         scope.uploader.push_snapshot(self.app, self.index, snapshot);
     }

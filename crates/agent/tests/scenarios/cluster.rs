@@ -20,6 +20,7 @@ use tailfold_protocol::{
         Append, ShardRequest, ShardResponse, ShardStatus, SubscriptionStart, WorkloadInfo,
         WorkloadQuery, WorkloadRef,
     },
+    version::FormatVersion,
 };
 use tailfold_runtime::{Runtime, RuntimeConfig};
 use tailfold_shard_state::Command;
@@ -112,6 +113,15 @@ impl Cluster {
         dispatch_config: DispatchConfig,
         agent_config: AgentConfig,
     ) -> Self {
+        Self::start_in(FormatVersion::LATEST, agent_count, dispatch_config, agent_config)
+    }
+
+    pub fn start_in(
+        active_version: FormatVersion,
+        agent_count: u32,
+        dispatch_config: DispatchConfig,
+        agent_config: AgentConfig,
+    ) -> Self {
         let placement = GroupPlacement { replicas: vec![LOG] };
         let create_info = |node: NodeId| NodeInfo {
             address: node.to_string(),
@@ -127,6 +137,7 @@ impl Cluster {
             // Only shard 0 runs. The second one's home agents are available as substitutes.
             shards: vec![placement.clone(); 2],
             metadata_group: placement,
+            active_version,
             applications: ["test", "neighbor"]
                 .map(|name| Application {
                     name: name.into(),
@@ -242,7 +253,7 @@ impl Cluster {
         gas_per_input: u64,
     ) {
         let source = include_str!("guest.wat").replace("MULTIPLIER", &multiplier.to_string());
-        let sandbox_version = tailfold_protocol::version::FormatVersion::V2;
+        let sandbox_version = FormatVersion::V2;
         let limits = GuestLimits { gas_per_input, sandbox_version, ..GuestLimits::default() };
         self.model.multiplier = multiplier;
         self.propose_module(app, id, &source, limits);
@@ -381,6 +392,17 @@ impl Cluster {
         let response = self.call(ShardRequest::Read { workload, query: WorkloadQuery::Describe });
         let ShardResponse::Workload(Some(info)) = response else { panic!("{response:?}") };
         *info
+    }
+
+    pub fn count_stored_deltas(&mut self, key: &str) -> usize {
+        let workload = WorkloadRef::Key { app: get_app(key), key: self.complete_key(key) };
+        let query = WorkloadQuery::Deltas {
+            after: Default::default(),
+            through: tailfold_protocol::InputOffset(u64::MAX),
+        };
+        let response = self.call(ShardRequest::Read { workload, query });
+        let ShardResponse::Deltas(deltas) = response else { panic!("{response:?}") };
+        deltas.iter().count()
     }
 
     pub fn list_owners(&mut self) -> Vec<NodeId> {

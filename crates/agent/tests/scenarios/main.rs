@@ -2,6 +2,7 @@
 
 mod abandoned_receivers;
 mod cluster;
+mod deltas;
 mod held_senders;
 mod input_digests;
 mod isolation;

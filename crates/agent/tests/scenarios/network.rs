@@ -4,8 +4,10 @@ use std::collections::{BTreeMap, VecDeque};
 
 use tailfold_protocol::{
     ConnectionId, NodeId,
+    agent::AgentMessage,
     machine::{Event, Network, Target},
     message::Message,
+    step::StepBatch,
     version::FormatVersion,
 };
 
@@ -13,6 +15,8 @@ use tailfold_protocol::{
 pub struct Wires {
     /// The nodes that accept connections, with their undelivered events.
     pub inboxes: BTreeMap<NodeId, VecDeque<Event>>,
+    /// Changes the next steps that an agent sends.
+    pub edit_next_steps: Option<fn(&mut StepBatch)>,
     connections: BTreeMap<ConnectionId, [NodeId; 2]>,
     last_connection: ConnectionId,
 }
@@ -62,11 +66,15 @@ impl Network for NodeNetwork<'_> {
     }
 
     fn send(&mut self, connection: ConnectionId, message: &Message) {
+        let mut message = message.clone();
+        if let Message::Agent { message: AgentMessage::Report(report), .. } = &mut message
+            && let Some(edit_steps) =
+                self.wires.edit_next_steps.take_if(|_| !report.steps.is_empty())
+        {
+            edit_steps(&mut report.steps);
+        }
         if let Some(peer) = self.find_peer(connection) {
-            self.wires.deliver_event(
-                peer,
-                Event::Message { connection, peer: self.node, message: message.clone() },
-            );
+            self.wires.deliver_event(peer, Event::Message { connection, peer: self.node, message });
         }
     }
 

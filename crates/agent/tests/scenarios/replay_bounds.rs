@@ -5,7 +5,7 @@ use std::time::Duration;
 use tailfold_agent::AgentConfig;
 use tailfold_dispatch::{DispatchConfig, TakeoverPolicy};
 use tailfold_protocol::{
-    DeploymentId, deployment::GuestLimits, machine::JobClass, shard::WorkloadInfo,
+    DeploymentId, InputOffset, deployment::GuestLimits, machine::JobClass, shard::WorkloadInfo,
     version::FormatVersion,
 };
 
@@ -35,37 +35,55 @@ const SLOW_GUEST: &str = r#"(module (memory (export "memory") 1)
       (drop (i32.const 0)) (drop (i32.const 0)) (drop (i32.const 0)) (drop (i32.const 0))
       (br_if $work (i32.ne (local.tee $count (i32.add (local.get $count) (i32.const 1))) (i32.const 2000000))))))"#;
 
-fn start_with_standbys() -> Cluster {
+/// Expensive inputs have snapshots alone in the first, and deltas in the second.
+const VERSIONS: [FormatVersion; 2] = [FormatVersion::V4, FormatVersion::LATEST];
+
+/// Returns the offset from which a takeover replays.
+fn get_stored_offset(info: &WorkloadInfo) -> InputOffset {
+    info.snapshot_offset.max(info.delta_offset)
+}
+
+fn start_with_standbys(version: FormatVersion) -> Cluster {
     let takeover_policy = TakeoverPolicy::StandbysForAll;
-    Cluster::start(2, DispatchConfig { takeover_policy, ..Default::default() }, Default::default())
+    Cluster::start_in(
+        version,
+        2,
+        DispatchConfig { takeover_policy, ..Default::default() },
+        Default::default(),
+    )
 }
 
 #[test]
 fn an_owner_takes_snapshots_while_jobs_fold_its_backlog() {
-    let mut cluster = Cluster::start(1, DispatchConfig::default(), AgentConfig::default());
-    cluster.append_inputs((0..4000).map(|_| (KEY.into(), InputKind::ExhaustGas)));
-    cluster.wait_until(|cluster| cluster.model.count_pending() <= 1000);
-    let info = cluster.describe_workload(KEY);
-    assert!(info.position.next_input_offset < info.input_tail, "{info:?}");
-    assert!(info.snapshot_offset + 1000 > info.position.next_input_offset, "{info:?}");
+    for version in VERSIONS {
+        let mut cluster =
+            Cluster::start_in(version, 1, DispatchConfig::default(), AgentConfig::default());
+        cluster.append_inputs((0..4000).map(|_| (KEY.into(), InputKind::ExhaustGas)));
+        cluster.wait_until(|cluster| cluster.model.count_pending() <= 1000);
+        let info = cluster.describe_workload(KEY);
+        assert!(info.position.next_input_offset < info.input_tail, "{info:?}");
+        assert!(get_stored_offset(&info) + 1000 > info.position.next_input_offset, "{info:?}");
+    }
 }
 
 #[test]
 fn a_standby_catches_up_in_jobs_while_its_workload_is_idle() {
-    let mut cluster = start_with_standbys();
-    cluster.append_inputs([(KEY.into(), InputKind::Plain)]);
-    cluster.run_idle(50);
-    let standby = cluster.describe_workload(KEY).standby.unwrap();
-    cluster.get_agent(standby).are_jobs_paused = true;
-    for _ in 0..40 {
-        cluster.append_inputs((0..2).map(|_| (KEY.into(), InputKind::ExhaustGas)));
-        cluster.finish_outputs();
+    for version in VERSIONS {
+        let mut cluster = start_with_standbys(version);
+        cluster.append_inputs([(KEY.into(), InputKind::Plain)]);
+        cluster.run_idle(50);
+        let standby = cluster.describe_workload(KEY).standby.unwrap();
+        cluster.get_agent(standby).are_jobs_paused = true;
+        for _ in 0..40 {
+            cluster.append_inputs((0..2).map(|_| (KEY.into(), InputKind::ExhaustGas)));
+            cluster.finish_outputs();
+        }
+        cluster.run_idle(600);
+        cluster.get_agent(standby).are_jobs_paused = false;
+        cluster.run_idle(400);
+        let info = cluster.describe_workload(KEY);
+        assert!(get_stored_offset(&info) + 4 > info.input_tail, "{info:?}");
     }
-    cluster.run_idle(600);
-    cluster.get_agent(standby).are_jobs_paused = false;
-    cluster.run_idle(400);
-    let info = cluster.describe_workload(KEY);
-    assert!(info.snapshot_offset + 4 > info.input_tail, "{info:?}");
 }
 
 #[test]
@@ -99,7 +117,7 @@ fn a_snapshot_that_waits_for_the_previous_one_needs_no_further_input() {
 
 #[test]
 fn a_standby_follows_a_series_of_timers() {
-    let mut cluster = start_with_standbys();
+    let mut cluster = start_with_standbys(FormatVersion::LATEST);
     let limits = GuestLimits { sandbox_version: FormatVersion::V3, ..GuestLimits::default() };
     cluster.propose_module(NEIGHBOR_APP, DeploymentId(1), TIMER_GUEST, limits);
     cluster.append_inputs([("neighbor".into(), InputKind::Plain)]);
@@ -220,31 +238,33 @@ fn repeated_restores_without_a_commit_fall_back_to_the_ordinary_snapshot() {
 
 #[test]
 fn a_standby_that_falls_behind_delays_neither_snapshots_nor_a_takeover() {
-    let mut cluster = start_with_standbys();
-    let limits = GuestLimits { sandbox_version: FormatVersion::V3, ..GuestLimits::default() };
-    cluster.propose_module(NEIGHBOR_APP, DeploymentId(1), SLOW_GUEST, limits);
-    let append_input = |cluster: &mut Cluster| {
-        cluster.append_inputs([("neighbor".into(), InputKind::Plain)]);
-        cluster.run_idle(5);
-        cluster.describe_workload("neighbor")
-    };
-    (0..10).for_each(|_| drop(append_input(&mut cluster)));
-    let standby = cluster.describe_workload("neighbor").standby.unwrap();
-    cluster.get_agent(standby).are_jobs_paused = true;
-    let info = (0..400).map(|_| append_input(&mut cluster)).last().unwrap();
-    assert!(info.snapshot_offset + 10 > info.input_tail, "{info:?}");
+    for version in VERSIONS {
+        let mut cluster = start_with_standbys(version);
+        let limits = GuestLimits { sandbox_version: FormatVersion::V3, ..GuestLimits::default() };
+        cluster.propose_module(NEIGHBOR_APP, DeploymentId(1), SLOW_GUEST, limits);
+        let append_input = |cluster: &mut Cluster| {
+            cluster.append_inputs([("neighbor".into(), InputKind::Plain)]);
+            cluster.run_idle(5);
+            cluster.describe_workload("neighbor")
+        };
+        (0..10).for_each(|_| drop(append_input(&mut cluster)));
+        let standby = cluster.describe_workload("neighbor").standby.unwrap();
+        cluster.get_agent(standby).are_jobs_paused = true;
+        let info = (0..400).map(|_| append_input(&mut cluster)).last().unwrap();
+        assert!(get_stored_offset(&info) + 10 > info.input_tail, "{info:?}");
 
-    cluster.kill_agent(info.owner.unwrap());
-    cluster.get_agent(standby).are_jobs_paused = false;
-    append_input(&mut cluster);
-    cluster.run_idle(50);
-    let info = cluster.describe_workload("neighbor");
-    assert_eq!(info.position.next_input_offset, info.input_tail);
+        cluster.kill_agent(info.owner.unwrap());
+        cluster.get_agent(standby).are_jobs_paused = false;
+        append_input(&mut cluster);
+        cluster.run_idle(50);
+        let info = cluster.describe_workload("neighbor");
+        assert_eq!(info.position.next_input_offset, info.input_tail);
+    }
 }
 
 /// Starts a series of 4,000 timers that costs 12 s, and returns soon after its first commits.
 fn start_long_timer_series() -> (Cluster, WorkloadInfo) {
-    let mut cluster = start_with_standbys();
+    let mut cluster = start_with_standbys(FormatVersion::LATEST);
     let limits = GuestLimits { sandbox_version: FormatVersion::V3, ..GuestLimits::default() };
     let guest = (TIMER_GUEST.replace("70000", "600000").replace("const 2000)", "const 4000)"))
         .replace("(loop $work", &format!("(loop $work {}", "(drop (i32.const 0))".repeat(8)));

@@ -19,8 +19,8 @@ use tailfold_protocol::{
 use zstd::bulk::{Compressor, Decompressor};
 
 use crate::{
-    PAGE_BYTES, PendingTimers, Program, RuntimeError, WASM_PAGE_BYTES, instance::Instance,
-    migration::compute_max_memory_bytes, timers::StoredTimers,
+    PAGE_BYTES, PendingTimers, Program, RuntimeError, WASM_PAGE_BYTES, delta::PageChecksums,
+    instance::Instance, migration::compute_max_memory_bytes, timers::StoredTimers,
 };
 
 const FORMAT_VERSION: u8 = 1;
@@ -68,17 +68,22 @@ impl PageGroup {
         xor_bytes(&mut self.differences[start..], initial);
     }
 
-    fn write_pages(mut self, instance: &mut Instance) -> Result<(), RuntimeError> {
+    fn write_pages(
+        mut self,
+        instance: &mut Instance,
+        mut checksums: Option<&mut PageChecksums>,
+    ) -> Result<(), RuntimeError> {
         use RuntimeError::InvalidSnapshot;
         if self.differences.len() != self.page_mask.count_ones() as usize * PAGE_BYTES {
             return Err(InvalidSnapshot(format!("group {} has the wrong size", self.index)));
         }
         let bits = (0..u64::BITS as usize).filter(|bit| self.page_mask >> bit & 1 == 1);
-        for (bit, content) in bits.zip(self.differences.as_chunks_mut().0) {
+        for (bit, content) in bits.zip(self.differences.as_chunks_mut::<PAGE_BYTES>().0) {
             let page = self.index as usize * PAGES_PER_CHUNK + bit;
             if page >= instance.get_memory_bytes() / PAGE_BYTES {
                 return Err(InvalidSnapshot(format!("page {page} is outside the memory")));
             }
+            checksums.iter_mut().for_each(|checksums| checksums.record_page(page, content));
             xor_bytes(content, instance.get_program().get_initial_memory().get_page(page));
             instance.write_page(page, content)?;
         }
@@ -133,6 +138,15 @@ pub struct EncodedSnapshot {
 impl CapturedSnapshot {
     pub fn get_position(&self) -> Position {
         self.position
+    }
+
+    /// Returns the size of the pages that differ from the initial memory.
+    pub(crate) fn count_changed_bytes(&self) -> usize {
+        self.groups.iter().map(|group| group.differences.len()).sum()
+    }
+
+    pub(crate) fn get_memory_bytes(&self) -> usize {
+        self.header.memory_bytes as usize
     }
 
     pub fn compute_state_digest(&self) -> Digest {
@@ -214,12 +228,23 @@ fn create_instance(program: &Program, header: &Header) -> Result<Instance, Runti
     Ok(instance)
 }
 
+/// The state of a snapshot.
+pub struct RestoredState {
+    pub instance: Instance,
+    pub timers: PendingTimers,
+    /// The size of the pages that differ from the initial memory.
+    pub changed_bytes: usize,
+    /// Present if the caller has asked for them.
+    pub checksums: Option<PageChecksums>,
+}
+
 /// Rebuilds the instance of a snapshot, and checks its chunk hashes and its state digest.
 pub fn restore_instance(
     program: &Program,
     manifest: &SnapshotManifest,
     chunks: &[Bytes],
-) -> Result<(Instance, PendingTimers), RuntimeError> {
+    needs_checksums: bool,
+) -> Result<RestoredState, RuntimeError> {
     use RuntimeError::InvalidSnapshot;
     let (expected, actual) = (manifest.running_deployment, program.get_deployment().id);
     if actual != expected {
@@ -252,16 +277,23 @@ pub fn restore_instance(
         return Err(InvalidSnapshot("the header is missing".into()));
     };
     let mut instance = create_instance(program, &header)?;
-    let mut hasher = StateHasher::new(&header);
+    let (mut hasher, mut changed_bytes) = (StateHasher::new(&header), 0);
+    let mut checksums = needs_checksums.then(|| PageChecksums::new(instance.get_memory_bytes()));
     for group in std::iter::once(Ok(first_group)).chain(decoded.map(|chunk| Ok(chunk?.1))) {
         if let Some(group) = group.map_err(InvalidSnapshot)? {
             hasher.add_group(&group);
-            group.write_pages(&mut instance)?;
+            changed_bytes += group.differences.len();
+            group.write_pages(&mut instance, checksums.as_mut())?;
         }
     }
     let (expected, actual) = (manifest.state_digest, hasher.finish(&timers));
     if actual != expected {
         return Err(InvalidSnapshot(format!("expected_digest={expected}, actual_digest={actual}")));
     }
-    Ok((instance, PendingTimers::from_stored(&timers)))
+    Ok(RestoredState {
+        instance,
+        timers: PendingTimers::from_stored(&timers),
+        changed_bytes,
+        checksums,
+    })
 }

@@ -5,5 +5,5 @@ mod format;
 
 pub use self::{
     capture::Capture,
-    format::{CapturedSnapshot, EncodedSnapshot, restore_instance},
+    format::{CapturedSnapshot, EncodedSnapshot, RestoredState, restore_instance},
 };

@@ -193,11 +193,7 @@ impl Workload {
             writer.reject_call(&mut call, &reason)
         } else {
             self.fault_detail = None;
-            if let Some(capture) = self.capture.as_mut().filter(|capture| !capture.is_complete()) {
-                self.instance.flush_undo_log(&mut call)?;
-                capture.preserve_pages(&call.undo_log);
-            }
-            self.instance.commit_call(&mut call)?;
+            self.commit_memory(&mut call)?;
             fired_timer.into_iter().for_each(|timer_id| self.timers.remove_timer(timer_id));
             let mut outcome =
                 InputOutcome { output_count: call.output_count, ..Default::default() };
@@ -218,6 +214,23 @@ impl Workload {
         };
         let outcome = InputOutcome { gas_used: result.gas_used, ..outcome };
         Ok(Some(self.advance_position(&call, (input, timer), outcome)))
+    }
+
+    /// Keeps the writes of `call`, and shows them to the capture and the tracker.
+    #[inline]
+    fn commit_memory(&mut self, call: &mut Call) -> Result<(), RuntimeError> {
+        let capture = self.capture.as_mut().filter(|capture| !capture.is_complete());
+        if capture.is_some() || self.tracker.is_some() {
+            self.instance.flush_undo_log(call)?;
+        }
+        capture.into_iter().for_each(|capture| capture.preserve_pages(&call.undo_log));
+        self.instance.commit_call(call)?;
+        if let Some(tracker) = &mut self.tracker
+            && !tracker.record_call(&self.instance, &call.undo_log)
+        {
+            self.stop_tracking();
+        }
+        Ok(())
     }
 
     #[inline]

@@ -2,6 +2,7 @@
 
 mod compile_cache;
 mod constructors;
+mod deltas;
 mod effects;
 mod examples;
 mod instrumenter;

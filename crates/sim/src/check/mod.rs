@@ -1,14 +1,16 @@
-//! The checks of a run. None reads the internal state of a node.
+//! The checks of a run. Only `states` reads the internal state of a node.
 
 mod recording;
 mod reference;
 mod replicas;
 mod sessions;
+mod states;
 
 pub use recording::{AppendState, CLOCK_TOLERANCE, Recording, Tails};
 pub use reference::ReferenceRun;
 pub use replicas::ReplicaMonitor;
 pub use sessions::SessionMonitor;
+pub use states::StateMonitor;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Check {
@@ -34,6 +36,8 @@ pub enum Check {
     Conservation,
     /// `status --check` fails when work has waited for too long, and passes after a recovery.
     Health,
+    /// A state from a snapshot or from deltas equals that of one uninterrupted fold.
+    States,
 }
 
 /// A broken promise or invariant, which ends a simulation.

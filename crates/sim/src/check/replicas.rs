@@ -18,7 +18,7 @@ use tailfold_storage::{
 };
 use xxhash_rust::xxh3::xxh3_64;
 
-use super::{Violation, ensure};
+use super::{StateMonitor, Violation, ensure};
 use crate::world::DATA_DIRECTORY;
 
 #[derive(Default)]
@@ -51,6 +51,8 @@ impl ReplicaMonitor {
     }
 
     pub fn observe_message(&mut self, message: &Message) -> Result<(), Violation> {
+        StateMonitor::observe_message(message);
+        StateMonitor::check_states()?;
         if let Message::Agent { message: AgentMessage::HistoryRequest { from: None, .. }, .. } =
             message
         {

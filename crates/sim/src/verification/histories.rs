@@ -3,9 +3,11 @@
 use std::time::Duration;
 
 use rand::RngExt;
+use tailfold_agent::StateOrigin;
 use tailfold_client::core::Recipient;
 use tailfold_protocol::{
     DeploymentId, Error, InputOffset, OutputOffset,
+    delta::DeltaBatch,
     deployment::Deployment,
     message::{Request, Response},
     shard::{ShardRequest, ShardResponse, WorkloadInfo, WorkloadQuery},
@@ -14,7 +16,7 @@ use tailfold_runtime::{Program, Workload};
 
 use super::POLL_INTERVAL;
 use crate::{
-    check::{ReferenceRun, Violation, ensure, fail},
+    check::{ReferenceRun, StateMonitor, Violation, ensure, fail},
     guest::Guests,
     simulation::{MAX_STALL, Simulation},
     traffic::{APP, Traffic},
@@ -183,12 +185,40 @@ impl Simulation {
             ),
             None => Workload::new(&audit.load_program(info.initial_deployment)),
         };
-        match instance {
-            Ok(instance) => Ok(Some(instance)),
+        let mut instance = match instance {
+            Ok(instance) => instance,
             Err(error) => {
                 fail!(Audit, "{snapshot:?} of workload {workload} does not restore: {error}")
             }
+        };
+        StateMonitor::observe_state(&mut instance, StateOrigin::Snapshot);
+        self.apply_stored_deltas(audit, &mut instance, offset.min(info.delta_offset))?;
+        StateMonitor::check_states().map(|()| Some(instance))
+    }
+
+    /// Advances `instance` toward `through`, as far as the stored deltas lead.
+    fn apply_stored_deltas(
+        &mut self,
+        Audit { workload, .. }: &Audit,
+        instance: &mut Workload,
+        through: InputOffset,
+    ) -> Result<(), Violation> {
+        let (mut deltas, mut offset) =
+            (DeltaBatch::default(), instance.get_position().next_input_offset);
+        let mut next_page = Some(offset);
+        while let Some(after) = next_page.filter(|after| *after < through)
+            && let Some(ShardResponse::Deltas(page)) =
+                self.read_workload(*workload, WorkloadQuery::Deltas { after, through })?
+        {
+            next_page = deltas.extend_chain(&page, &mut offset);
         }
+        for delta in deltas.iter().flatten() {
+            if let Err(error) = instance.apply_delta(&delta) {
+                fail!(States, "a delta of workload {workload} does not apply: {error}");
+            }
+            StateMonitor::observe_state(instance, StateOrigin::Deltas);
+        }
+        Ok(())
     }
 
     /// Replays to an offset inside the horizon as an auditor does. Returns false if data that it
