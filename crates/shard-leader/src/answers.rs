@@ -6,7 +6,7 @@ use tailfold_protocol::{
     AppId, Error, InputOffset, OutputOffset, OutputSequence, Timestamp, WorkloadIndex,
     access::Grant,
     deployment::Deployment,
-    kafka::{KafkaQuery, KafkaResponse},
+    kafka::{KafkaQuery, KafkaResponse, OutputTarget},
     key_search::KeySearch,
     limits::MAX_KEY_BYTES,
     live_query::{MAX_ARGUMENT_BYTES, QueryOutcome},
@@ -171,12 +171,19 @@ fn answer_kafka_query(
             let outputs = state.get_readable_outputs(store, describer.get_horizon_start());
             let shard = (describer.context.group, &state.history, outputs);
             let find_first_since = |time| state.get_readable_outputs(store, time).first;
-            KafkaResponse::Outputs(state.kafka.watermarks.locate_outputs(
-                shard,
-                app,
-                target,
-                find_first_since,
-            ))
+            let mut location =
+                state.kafka.watermarks.locate_outputs(shard, app, target, find_first_since);
+            // The watermarks know only marks. The subscription refuses a sequence past the last one.
+            let expired_end =
+                state.history.get_public_sequence(state.output_times.get_expired_end());
+            location.first = location.first.max(expired_end.min(location.high_watermark));
+            location.target = match target {
+                OutputTarget::Earliest => Some(location.first),
+                OutputTarget::Time(_) => (location.target.map(|start| start.max(location.first)))
+                    .filter(|start| *start < location.high_watermark),
+                OutputTarget::Latest | OutputTarget::Sequence(_) => location.target,
+            };
+            KafkaResponse::Outputs(location)
         }
     }
 }
@@ -288,7 +295,8 @@ fn select_workload_answer(
             let expiry = match log {
                 LogKind::Inputs => Expiry::InputsThrough(horizon_start),
                 LogKind::Outputs => {
-                    Expiry::OutputsBelow(state.get_readable_outputs(store, horizon_start).first)
+                    let first = state.get_readable_outputs(store, horizon_start).first;
+                    Expiry::OutputsBelow(first.max(state.output_times.get_expired_end()))
                 }
             };
             (

@@ -17,6 +17,7 @@ mod key_reader;
 mod latency;
 mod leader;
 mod live_queries;
+mod output_expiry;
 mod proposals;
 mod reads;
 mod recovery_report;

@@ -224,6 +224,10 @@ impl ShardState {
                     let chunks = &mut self.workloads.effect_rows.messages;
                     self.channels.outbox.set_directory(chunks, directory, self.time);
                 }
+                // The horizon can have been extended since the leader's search.
+                Command::ExpireOutputs { horizon_start, .. }
+                    if horizon_start > self.horizon_start => {}
+                Command::ExpireOutputs { end, .. } => self.output_times.record_expiry(end),
                 Command::SetPlacement(placement) => self.placement = placement,
                 Command::BeginBranch { nonce, voters } => {
                     let first = self.output_times.find_first_unexpired(self.horizon_start);

@@ -162,6 +162,11 @@ pub enum Command {
         #[serde(default, with = "tailfold_protocol::version::since_v5")]
         extension: Option<tailfold_protocol::import::ImportExtension>,
     },
+    /// The leader has read that every output below `end` was committed before `horizon_start`.
+    ExpireOutputs {
+        horizon_start: Timestamp,
+        end: tailfold_protocol::OutputSequence,
+    },
 }
 
 impl Command {

@@ -2,8 +2,14 @@
 //!
 //! The marks bound an output's commit time from above without reading it, by at most 100 ms or the
 //! smaller of 1/16 of its age and 1/512 of the horizon. No output is ever refused early.
+//!
+//! The leader finds the exact end of the expired outputs between two marks by reading them.
 
-use std::{collections::VecDeque, ops::RangeInclusive, time::Duration};
+use std::{
+    collections::VecDeque,
+    ops::{Range, RangeInclusive},
+    time::Duration,
+};
 
 use serde::{Deserialize, Serialize};
 use tailfold_protocol::{OutputSequence, Timestamp};
@@ -18,6 +24,8 @@ const MAX_MARK_COUNT: usize = 2048;
 pub struct OutputTimes {
     /// Every output below the sequence was committed at or before the time. Both increase.
     marks: VecDeque<(Timestamp, OutputSequence)>,
+    #[serde(default, with = "tailfold_protocol::version::since_v5")]
+    expired_end: OutputSequence,
 }
 
 impl OutputTimes {
@@ -44,6 +52,30 @@ impl OutputTimes {
     pub fn find_first_unexpired(&self, horizon_start: Timestamp) -> OutputSequence {
         let expired_count = self.marks.partition_point(|(time, _)| *time < horizon_start);
         expired_count.checked_sub(1).map(|index| self.marks[index].1).unwrap_or_default()
+    }
+
+    pub(crate) fn record_expiry(&mut self, end: OutputSequence) {
+        self.expired_end = self.expired_end.max(end);
+    }
+
+    /// Returns the end of the outputs that a leader has found expired. It need not be a mark.
+    pub fn get_expired_end(&self) -> OutputSequence {
+        self.expired_end
+    }
+
+    /// Returns the outputs of which only their stored times show whether they precede `horizon_start`.
+    pub fn find_uncertain_outputs(
+        &self,
+        now: Timestamp,
+        horizon_start: Timestamp,
+    ) -> Range<OutputSequence> {
+        let start = self.find_first_unexpired(horizon_start).max(self.expired_end);
+        let max_gap = now.duration_since(horizon_start) / AGE_DIVISOR
+            + Duration::from_micros(RESOLUTION_US.cast_unsigned());
+        let next_mark =
+            self.marks.get(self.marks.partition_point(|(time, _)| *time < horizon_start));
+        let next_mark = next_mark.filter(|(time, _)| time.duration_since(horizon_start) <= max_gap);
+        start..next_mark.map_or(start, |(_, end)| start.max(*end))
     }
 
     /// Returns a time at or after the commit of `sequence`, unless the current entry committed it.
@@ -110,21 +142,19 @@ mod tests {
         }
     }
 
-    /// A known issue: marks are thinned, so the first unexpired output is only a lower bound.
     #[test]
-    #[should_panic(expected = "outputs stay readable past the horizon")]
-    fn expires_each_output_at_the_horizon() {
+    fn the_uncertain_outputs_contain_the_horizon() {
         let get_time = |second: u64| Timestamp(second as i64 * 1_000_000);
-        let mut times = OutputTimes::default();
-        for second in 0..100_000 {
-            times.record_tail(
-                get_time(second),
-                OutputSequence(second + 1),
-                get_time(0),
-                get_time(0),
-            );
+        let (mut times, end_s) = (OutputTimes::default(), 100_000);
+        for second in 0..end_s {
+            let tail = OutputSequence(second + 1);
+            times.record_tail(get_time(second), tail, get_time(0), get_time(0));
         }
-        let is_exact = |second| times.find_first_unexpired(get_time(second)).0 == second;
-        assert!((0..1000).all(is_exact), "outputs stay readable past the horizon");
+        for second in 0..end_s {
+            let outputs = times.find_uncertain_outputs(get_time(end_s), get_time(second));
+            assert!((outputs.start.0..=outputs.end.0).contains(&second), "second={second}");
+        }
+        let long_ago = get_time(0).saturating_sub(Duration::from_secs(end_s));
+        assert!(times.find_uncertain_outputs(get_time(end_s), long_ago).is_empty());
     }
 }

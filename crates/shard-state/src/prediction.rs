@@ -120,6 +120,7 @@ impl SpeculativeInputs {
             | Command::Snapshot { .. }
             | Command::SetWorkloadLimit(_)
             | Command::RecordImport { .. }
+            | Command::ExpireOutputs { .. }
             | Command::PauseLoop { .. }
             | Command::RemoveMessages { .. }
             | Command::SetDirectory { .. }

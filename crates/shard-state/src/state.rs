@@ -94,7 +94,8 @@ impl ShardState {
         self.workloads.find_index(app, key)
     }
 
-    /// Returns the outputs that are stored and were not committed before `horizon_start`.
+    /// Returns the outputs that are stored and follow the last mark before `horizon_start`. Those below
+    /// [`OutputTimes::get_expired_end`] have expired too.
     pub fn get_readable_outputs(
         &self,
         store: &GroupStore,
@@ -158,13 +159,22 @@ impl ShardState {
             unverified_from = is_unknown.then_some(from);
             is_unknown && from < store.get_first_output_sequence()
         };
+        let (expired_end, is_earliest) =
+            (self.output_times.get_expired_end(), matches!(start, SubscriptionStart::Earliest));
         match watermarks.resolve_start((shard, &self.history, outputs), app, start, is_refused) {
             Err(Error::PositionLost { shard, requested, resume }) => {
-                let resume = unverified_from.map_or(resume, |from| self.history.get_position(from));
+                let is_expired = self.history.get_dense_sequence(resume.sequence) < expired_end;
+                let from = unverified_from.or(is_expired.then_some(expired_end));
+                let resume = from.map_or(resume, |from| self.history.get_position(from));
                 let resume = restrict_position(resume, self.active_version);
                 Err(Error::PositionLost { shard, requested, resume })
             }
-            result => result.map(|end| unverified_from.unwrap_or(end)..end),
+            Err(Error::Trimmed { requested, first }) => {
+                let first = first.max(self.history.get_public_sequence(expired_end).0);
+                Err(Error::Trimmed { requested, first })
+            }
+            Ok(start) if is_earliest => Ok(start.max(expired_end)..start.max(expired_end)),
+            result => result.map(|end| unverified_from.unwrap_or(end)..end.max(expired_end)),
         }
     }
 

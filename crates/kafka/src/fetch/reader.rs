@@ -105,7 +105,9 @@ impl SharedState {
         let options = SubscribeOptions { key_prefix, ..Default::default() };
         let subscription = subscribe_partition(&self.broker, self.partition, start, options);
         let mut subscription = match subscription.await {
-            Err(Error::Trimmed { .. }) if target.is_none() => return Err(refuse_offset()),
+            Err(Error::Trimmed { .. }) if target.is_none() || start < first => {
+                return Err(refuse_offset());
+            }
             result => result.map_err(convert_error)?,
         };
         if target.is_none() {

@@ -28,6 +28,7 @@ use crate::{
     key_queries::KeyQueries,
     latency::LatencyRecorder,
     live_queries::LiveQueries,
+    output_expiry::OutputExpiry,
     proposals::{Proposals, credit::Credit},
     reads::Reads,
     relay::Relay,
@@ -56,6 +57,7 @@ pub struct Leader {
     key_queries: KeyQueries,
     listings: Listings,
     summary_scanner: SummaryScanner,
+    output_expiry: OutputExpiry,
     proposed_workload_limit: Option<WorkloadLimit>,
     calls: Calls,
     /// Since the last poll, which removes all of them in one pass.
@@ -91,6 +93,7 @@ impl Leader {
             key_queries: KeyQueries::default(),
             listings: Listings::default(),
             summary_scanner: SummaryScanner::default(),
+            output_expiry: OutputExpiry::default(),
             proposed_workload_limit: state.workload_limit.clone(),
             cancelled_requests: Default::default(),
             calls: Calls::default(),
@@ -313,6 +316,7 @@ impl Leader {
         let deadlines = [
             self.listings.find_ready_time(now, shares),
             summary_deadline,
+            self.output_expiry.poll(context, (state, store), &mut self.proposals),
             self.key_queries.poll(context, state, store, shares),
             self.subscriptions.read_history(context, state, store),
         ];

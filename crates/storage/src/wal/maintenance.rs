@@ -34,6 +34,10 @@ const RESERVE_FILE_COUNT: usize = 2;
 /// not outlive the audit horizon, and a retained file expires. Far above the time in which a busy node
 /// reuses its files.
 pub(super) const MAX_RETIRED_FRAME_AGE: Duration = Duration::from_secs(3600);
+/// The same for the files that a start finds, whose frames have an unknown age.
+const MAX_RECOVERED_FRAME_AGE: Duration = Duration::from_secs(300);
+/// A frame can wait for two expiries, a checkpoint and a replacement.
+const ERASURE_PERIODS_PER_HORIZON: u32 = 8;
 
 #[derive(Default)]
 pub(super) struct Schedule {
@@ -42,8 +46,11 @@ pub(super) struct Schedule {
     is_scrubbing: bool,
     next_scrub_at: Option<MonotonicTime>,
     last_scrubbed_sequence: u64,
-    /// A time, and the file that expires then unless it is retired.
+    /// The start of a period, and the file that expires at its end unless it is retired.
     next_expiry: Option<(MonotonicTime, u64)>,
+    /// Whether the period that began with the recovery has ended.
+    has_expired_recovered_files: bool,
+    pub audit_horizon: Option<Duration>,
     /// The time and the retained bytes of the last sample.
     growth_sample: Option<(MonotonicTime, u64)>,
     is_growing_fast: bool,
@@ -59,12 +66,25 @@ impl Schedule {
         self.next_file_number - 1
     }
 
-    /// Returns the file that was the current one `MAX_RETIRED_FRAME_AGE` ago, once for each such period.
+    /// Returns for how long a file keeps frames that may have been released.
+    fn get_erasure_period(&self) -> Duration {
+        let max_period = match self.has_expired_recovered_files {
+            true => MAX_RETIRED_FRAME_AGE,
+            false => MAX_RECOVERED_FRAME_AGE,
+        };
+        let horizon = self.audit_horizon.unwrap_or(Duration::MAX);
+        max_period.min(horizon / ERASURE_PERIODS_PER_HORIZON)
+    }
+
+    /// Returns the file that was the current one an erasure period ago, once for each such period.
     fn take_due_expiry(&mut self, index: &Index, now: MonotonicTime) -> Option<u64> {
         // While a group pins an expired file, another expiry would only add a file.
         let current = index.get_current_sequence().filter(|_| index.expired_sequence.is_none())?;
-        self.next_expiry.get_or_insert((now + MAX_RETIRED_FRAME_AGE, current));
-        self.next_expiry.take_if(|(expires_at, _)| now >= *expires_at).map(|(_, sequence)| sequence)
+        let period = self.get_erasure_period();
+        self.next_expiry.get_or_insert((now, current));
+        let (_, sequence) = self.next_expiry.take_if(|(start, _)| now >= *start + period)?;
+        self.has_expired_recovered_files = true;
+        Some(sequence)
     }
 
     fn sample_growth(&mut self, now: MonotonicTime, retained_bytes: u64) {
@@ -100,6 +120,7 @@ fn plan_pool_change(
     config: &WalConfig,
     index: &mut Index,
     now: MonotonicTime,
+    erasure_period: Duration,
 ) -> Option<PoolChange> {
     let size_bytes = (index.get_retained_bytes() / 2)
         .min(config.max_file_size_bytes)
@@ -117,7 +138,8 @@ fn plan_pool_change(
     }
     let mut used_spares = index.spares.iter_mut().filter(|spare| spare.has_retired_frames);
     let replacement = used_spares.find_map(|spare| {
-        spare.replace_at.get_or_insert(now + MAX_RETIRED_FRAME_AGE);
+        let latest = now + erasure_period;
+        spare.replace_at = Some(spare.replace_at.map_or(latest, |time| time.min(latest)));
         // A replacement that lacks space is attempted again after the same time.
         spare.replace_at.take_if(|replace_at| now >= *replace_at)?;
         Some(PoolChange::Replace { path: spare.path.clone(), size_bytes: spare.size_bytes })
@@ -153,7 +175,8 @@ pub(super) fn start_due_jobs(shared: &Arc<Shared>, executor: &dyn Executor, now:
     schedule.sample_growth(now, shared.index.lock().get_written_bytes());
     if !schedule.is_adjusting_pool {
         shared.needs_spare.store(false, Ordering::Relaxed);
-        let change = plan_pool_change(&shared.config, &mut shared.index.lock(), now);
+        let period = schedule.get_erasure_period();
+        let change = plan_pool_change(&shared.config, &mut shared.index.lock(), now, period);
         if let Some(change) = change {
             schedule.is_adjusting_pool = true;
             let (shared, file_number) = (shared.clone(), schedule.allocate_file_number());
@@ -166,15 +189,16 @@ pub(super) fn start_due_jobs(shared: &Arc<Shared>, executor: &dyn Executor, now:
             executor.spawn(JobClass::Background, Box::new(job));
         }
     }
+    let expired_sequence = schedule.take_due_expiry(&shared.index.lock(), now);
+    if let Some(sequence) = expired_sequence {
+        let shared = shared.clone();
+        executor.spawn(JobClass::Maintenance, Box::new(move || expire_file(&shared, sequence)));
+    }
     let next_scrub_at = now + shared.config.scrub_interval;
     if !schedule.is_scrubbing && now >= *schedule.next_scrub_at.get_or_insert(next_scrub_at) {
         (schedule.is_scrubbing, schedule.next_scrub_at) = (true, Some(next_scrub_at));
-        let expired_sequence = schedule.take_due_expiry(&shared.index.lock(), now);
         let (shared, last_sequence) = (shared.clone(), schedule.last_scrubbed_sequence);
         let job = move || {
-            if let Some(sequence) = expired_sequence {
-                expire_file(&shared, sequence);
-            }
             let sequence = scrub_next_file(&shared, last_sequence);
             let mut schedule = shared.schedule.lock();
             (schedule.is_scrubbing, schedule.last_scrubbed_sequence) = (false, sequence);
@@ -286,7 +310,7 @@ fn expire_file(shared: &Shared, sequence: u64) {
     let has_written_batch = shared.durable_ticket.load(Ordering::Acquire) > 0;
     let mut index = shared.index.lock();
     if has_space && has_written_batch && index.files.contains_key(&sequence) {
-        index.expired_sequence = Some(sequence);
+        index.expired_sequence = index.expired_sequence.max(Some(sequence));
     }
 }
 

@@ -226,6 +226,11 @@ impl Wal {
         self.0.index.lock().release_entries(group, through_index);
     }
 
+    /// Makes the WAL erase released entries before they are this old.
+    pub fn set_audit_horizon(&self, audit_horizon: Duration) {
+        self.0.schedule.lock().audit_horizon = Some(audit_horizon);
+    }
+
     /// Returns the groups that should checkpoint and release up to the given index, because the
     /// WAL is too large or holds a damaged or expired file. Empty otherwise.
     pub fn list_groups_to_checkpoint(&self) -> Vec<(GroupId, LogIndex)> {

@@ -695,14 +695,27 @@ fn an_idle_wal_erases_its_released_entries() {
     assert!(!has_first_entry(&disk), "the current file keeps a released entry");
 }
 
-/// Known issue: the WAL does not know the audit horizon.
 #[test]
-#[should_panic(expected = "the entry outlives a short horizon")]
 fn a_wal_erases_a_released_entry_within_a_short_horizon() {
-    let (disk, mut harness) = create_log(1);
-    harness.wal.release(GROUP, LogIndex(1));
-    harness.advance_time(600).unwrap();
-    assert!(!has_first_entry(&disk), "the entry outlives a short horizon");
+    for (entry_count, released_index) in [(1, 1), (40, 30)] {
+        let (disk, mut harness) = create_log(entry_count);
+        harness.wal.release(GROUP, LogIndex(released_index));
+        harness.advance_time(10).unwrap();
+        assert!(has_first_entry(&disk));
+        harness.wal.set_audit_horizon(Duration::from_secs(8));
+        harness.advance_time(8).unwrap();
+        assert!(!has_first_entry(&disk), "the entry outlives a short horizon");
+    }
+}
+
+#[test]
+fn a_wal_that_restarts_more_often_than_hourly_erases_a_released_entry() {
+    let (disk, _) = create_log(1);
+    let mut harness = Harness::open(&disk).unwrap().0;
+    assert!(harness.append_entries(2..=2));
+    harness.wal.release(GROUP, LogIndex(2));
+    harness.advance_time(310).unwrap();
+    assert!(!has_first_entry(&disk));
 }
 
 fn advance_hours(harness: &mut Harness, hour_count: u32) {

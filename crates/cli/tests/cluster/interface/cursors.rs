@@ -2,7 +2,14 @@
 
 use std::{collections::BTreeSet, io::ErrorKind, process::Stdio, time::Duration};
 
-use kafka_protocol::{ResponseError, records::RecordBatchDecoder};
+use kafka_protocol::{
+    ResponseError,
+    messages::{
+        ListOffsetsRequest, TopicName,
+        list_offsets_request::{ListOffsetsPartition, ListOffsetsTopic},
+    },
+    records::RecordBatchDecoder,
+};
 use serde_json::{Value, json};
 use tailfold_bench::kafka_client::build_fetch_request;
 use tailfold_client::Client;
@@ -154,6 +161,72 @@ async fn a_prefix_resumes_in_a_short_idle_period_that_the_horizon_has_entered() 
         }
     }
     panic!("the horizon passed every idle period");
+}
+
+/// The shard's marks are 100 ms apart, and the horizon stops among outputs that are much closer.
+#[tokio::test(flavor = "multi_thread")]
+async fn expires_each_output_at_the_horizon() {
+    let fixture = start_single_shard().await;
+    let client = Client::connect(fixture.cluster.get_client_config()).await.unwrap();
+    let app = client.find_application("echo").await.unwrap();
+    let append_records = async {
+        loop {
+            call_workload(&fixture, "m1", "a").await;
+        }
+    };
+    let mut all_outputs = client.subscribe(app, Default::default()).await.unwrap();
+    let move_horizon = async {
+        tokio::time::sleep(Duration::from_secs(3)).await;
+        set_horizon(&fixture, 2).await;
+        set_horizon(&fixture, 86_400).await;
+    };
+    // The subscription keeps up with the horizon.
+    let mut times_ms = Vec::new();
+    let mut read_batch = async || {
+        let batch = all_outputs.next_batch().await.unwrap();
+        times_ms.extend(batch.outputs.iter().map(|output| output.unwrap().commit_time_ms.unwrap()));
+        times_ms.last().copied()
+    };
+    let read_outputs = async {
+        loop {
+            read_batch().await;
+        }
+    };
+    tokio::select! { () = append_records => {}, () = read_outputs => {}, () = move_horizon => {} }
+    let shard = client.get_cluster_map().list_shards().next().unwrap();
+    let status = client.fetch_shard_status(shard).await.unwrap();
+    let horizon_ms = status.horizon_start.get_unsigned_millis();
+    call_workload(&fixture, "m1", "a").await;
+    while read_batch().await < Some(horizon_ms) {}
+    let first = times_ms.partition_point(|time_ms| *time_ms < horizon_ms);
+    assert!(first > 0, "no output has expired");
+
+    let read_status =
+        async |offset| fixture.get(&format!("{WORKLOAD}/outputs?from={offset}")).await.status;
+    wait_until("the last expired output is refused", async || read_status(first - 1).await == 410)
+        .await
+        .unwrap();
+    assert_eq!(read_status(first).await, 200);
+    let reply = fixture.run_command("subscribe echo --json --limit 1", "").await;
+    assert_eq!(reply.parse_lines()[1]["offset"], first);
+    let peer = &mut Peer::connect(&fixture).await;
+    let partition = ListOffsetsPartition::default().with_timestamp(-2);
+    let topic = ListOffsetsTopic::default().with_name(TopicName("echo.outputs".into()));
+    let request =
+        ListOffsetsRequest::default().with_topics(vec![topic.with_partitions(vec![partition])]);
+    let earliest = peer.send_request(request).await.topics[0].partitions[0].offset;
+    assert_eq!(earliest, first as i64);
+    for (offset, expected) in
+        [(earliest, Ok(earliest)), (earliest - 1, Err(ResponseError::OffsetOutOfRange))]
+    {
+        let mut result = Ok(Vec::new());
+        let has_result = async || {
+            result = fetch_records(peer, "echo.outputs", (0, offset)).await;
+            result != Ok(Vec::new())
+        };
+        wait_until("a fetch returns a record or an error", has_result).await.unwrap();
+        assert_eq!(result.map(|records| records[0].offset), expected);
+    }
 }
 
 /// Node.js gives a child process a socket pair instead of a pipe.
