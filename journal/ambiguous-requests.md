@@ -1,0 +1,101 @@
+# Requests that the cluster cannot interpret
+
+## Problem
+
+Ten known issues lost, repeated or exposed a record in plain use or with one fault. Most had a heuristic that guessed what a caller
+meant, and each fix of a guess had left a remainder. For each, the question was whether the caller can be made to say it instead.
+
+| Case | The guess | Now |
+|---|---|---|
+| A cursor file behind a pipe | An empty pipe means processed lines | Refused. A file's sync or a command's exit status confirms |
+| Wrapped base64 | Patterns of line widths in the first buffer | Each ambiguous line is refused. `base64-lines` declares records |
+| A repeated import | Unused keys, and a search of all workloads | The shard stores the count and the hash of the records |
+| `status` after a restore | No report means nothing to copy | An unknown amount is an upper bound or null |
+| Outputs past the horizon | Thinned marks | The leader reads the stored times |
+| Inputs in the WAL past the horizon | One hour is short enough | The period follows the horizon |
+| A late input in a restore's pause | Every append is a resend | One without an idempotency key is refused |
+| Kafka offset commits, kafkajs, HTTP commands | | Limits; see below |
+
+## Cursor files
+
+Waiting for the pipe to drain proved only that the reader had the bytes. `| jq` also loses its buffer when it is killed, so the ambiguous use
+was every pipe, and it is refused. A command for each batch costs a process, and batches grow to 4 MiB when it is slow.
+
+Not built: giving the command a seekable file and checking its offset, which would catch `head`. A command that opens `/dev/stdin` again
+leaves the offset at 0, and would be refused after it had processed the batch.
+
+## Base64
+
+An unpadded line can continue at any width. Refusing all of them would stop a third of all records, so `--format base64` refuses the widths
+of common encoders, 60 to 80. A value that its user wraps at another width still equals records. The rule looks at one line, so it needs no buffer
+and never saves a fragment. A live pipe's ambiguous line waits for the next one, which then fails.
+
+Changing `--format base64` to mean one wrapped value was rejected: it would silently join the records of existing scripts.
+
+## Imports
+
+An import is named by its prefix and by the command's workload or the token's key prefix. Its record is the count and a chained hash of all
+lines that any run may have sent. A run extends it conditionally before it sends a new line: once for a file, and once for each batch of a pipe.
+Key lookups still decide which lines are saved.
+
+| Option | Verdict |
+|---|---|
+| Store the number of saved lines too, and continue after the keys expire | An override can rewind a data shard and not the import's. A resend would then skip lost lines |
+| Extend a file's import batch by batch, so that its unsent lines can be edited | Concurrent runs of one file would spool each other's lead. Small files gain nothing |
+| Evict the oldest import at the limit | That was the bug. A Bloom filter of evicted ones only moves it |
+| A new request and table | Command lines are upgraded first, so version 4 needed a second path. The existing request got a condition instead |
+
+While version 4 is active, the update is unconditional and has no count, and the table keeps 1,024 imports. A changed pipe is then refused only at its end.
+The table is in every checkpoint, at about 1 MB for 32,768 imports. Rows of the store would lift that limit.
+
+Deleted: the search of all workloads, the probes for the numbering of release 0.1.0, and the second lookup of a first key. Two files
+can no longer share a prefix, and a new line can no longer precede an old one.
+
+## The horizon
+
+The marks cannot become exact: a busy shard would need 346 million. Kafka's watermarks keep only the gaps around marks, so a new mark between two
+would refuse idle consumers early. The exact end is therefore a separate sequence. A position between the last mark and that end is checked
+by reading the expired outputs, as a key prefix already was.
+
+The end moves once a minute, because a consumer must be able to fetch the earliest offset that it was just told. A search reads one output in a quiet
+shard, and about 28 in a busy one. Until the oldest output nears the horizon, it reads none.
+
+A full disk still keeps expired inputs in the WAL, since erasing a file means replacing it.
+
+## A restore's pause
+
+A resend and a late new input have the same bytes. The runbook requires idempotency keys for resends, so an input without one is new, and is refused
+if its application can reach a timer. Saving it unmarked was rejected: a resend without a key would then silently follow the timer that it had cancelled.
+
+The refusal is final, except for Kafka. A gateway shares its sessions among callers, so a retriable one would hold their resends until the
+pause had ended. A token that declares resends was not built: the producer that resends is the one that continues with new records.
+
+## Kafka offset commits
+
+The commit "Refuse overtaken Kafka commits, and show kafkajs one broker id" has both attempts below, and the next one reverts them.
+
+It deleted the TCP probe, and refused every change without a member id that another connection's had overtaken. With librdkafka 2.17 behind a proxy
+that held one commit, the offset was then 20 instead of 100. But a connected admin client's second reset failed without any fault. The refusal must close
+the connection, or a second buffered commit would pass as the retry, and librdkafka's admin client then hung in 8 of 11 runs of up to 8 resets.
+I had expected one retriable error. An offset that returns to an earlier commit only repeats outputs, unless the consumer has rewound.
+
+## Overlapping kafkajs sends
+
+kafkajs locks each broker id separately. So a `Metadata` request of its version that named only input topics got one broker with a constant id.
+24 overlapping producers, two gateways and three freezes of two log nodes, on a busy machine:
+
+| | Duplicates in two runs | Acknowledged sends of about 21,000 |
+|---|---|---|
+| Each gateway has its own id | 4 and 1 | 3,997 and 5,046 |
+| One id | 0 and 0 | 18,918 and 19,027 |
+
+But a producer first asks for all topics, as an admin client does, and learns the real ids. When the id changes, kafkajs closes and reopens one connection object,
+and the old socket's end aborts the new authentication with a final error. That failed the first send of 5 and 8 of 24 awaited producers, against none before.
+
+Listing the gateway under both ids avoids the close. From the source of kafkajs 2.2.4, it can then overwrite the leader's id, and acknowledge a send
+without records. A listener for producers alone, with one id from its first answer, should work. It needs a second address in every deployment.
+
+## HTTP commands
+
+Requiring `Expected-Revision` would refuse every plain `curl`, including the first deployment. Requiring it only with `Via` or `X-Forwarded-For` misses
+TCP proxies and nginx's defaults. Neither was built.
