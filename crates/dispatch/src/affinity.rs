@@ -4,16 +4,25 @@
 
 use std::{cmp::Reverse, collections::BTreeSet};
 
-use tailfold_protocol::{GroupId, NodeId, Role, WorkloadIndex, agent::Spread, cluster::ClusterMap};
+use tailfold_protocol::{GroupId, NodeId, Role, WorkloadIndex, cluster::ClusterMap};
 
-/// Returns the agents that own the workloads of `shard` at each [`Spread`].
-///
-/// The zone is that of the preferred leader, so an election moves no workload.
-pub(crate) fn list_owners_by_spread(
-    map: &ClusterMap,
-    shard: GroupId,
-    min_count: usize,
-) -> [Vec<NodeId>; Spread::VALUES.len()] {
+/// The agents that a shard's leader is always connected to.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct HomeAgents {
+    /// Owns the workloads of a new or cheap application.
+    pub default: Option<NodeId>,
+    /// Those in the zone of the preferred leader, so that an election moves no workload.
+    pub zone: Vec<NodeId>,
+    /// The shard's share of the cluster's agents.
+    pub own: Vec<NodeId>,
+    /// `own` and `zone`, and in a small cluster another shard's share.
+    pub all: BTreeSet<NodeId>,
+    /// The zone's agent for the leader's lane. It is the default if `own` has none in the zone.
+    pub lane: Option<NodeId>,
+}
+
+/// `min_count` is the setting `min_agents_per_shard`.
+pub fn select_home_agents(map: &ClusterMap, shard: GroupId, min_count: usize) -> HomeAgents {
     let agents: Vec<_> = map.list_nodes(Role::Agent).map(|(node, _)| node).collect();
     let home_agents = list_home_agents(&agents, shard, map.shards.len(), min_count);
     let get_zone = |node: NodeId| map.nodes.get(&node).map(|info| &info.zone);
@@ -27,16 +36,15 @@ pub(crate) fn list_owners_by_spread(
         agents.iter().copied().filter(|agent| zone.is_none() || get_zone(*agent) == zone).collect()
     };
     let local_shards = map.list_shards().filter(|other| find_agent_zone(*other) == zone);
-    let lane_agents =
-        Vec::from_iter(select_lane_agent(map, shard, local_shards, &list_local(&agents)));
+    let lane = select_lane_agent(map, shard, local_shards, &list_local(&agents));
     let mut zone_agents = list_local(&home_agents);
-    if zone_agents.is_empty() {
-        zone_agents.clone_from(&lane_agents);
-    }
+    zone_agents.extend(lane.filter(|_| zone_agents.is_empty()));
     // Shards with equal home agents take them in turn.
     let pass = count_passes(agents.len(), shard, min_count);
     let shard_agent = pass.checked_rem(zone_agents.len()).map(|index| zone_agents[index]);
-    [lane_agents, Vec::from_iter(shard_agent), zone_agents, home_agents]
+    let successors = list_extra_successors(&agents, shard, map.shards.len(), min_count);
+    let all = home_agents.iter().chain(&zone_agents).copied().chain(successors).collect();
+    HomeAgents { default: shard_agent, zone: zone_agents, own: home_agents, all, lane }
 }
 
 /// Returns how many times the shards before `shard` have used all agents as their home agents.
@@ -114,7 +122,7 @@ fn list_home_agents(
 
 /// Returns another shard's home agents if agents serve several shards. Shards with equal home agents get
 /// different ones, so that more agents share a takeover.
-pub(crate) fn list_extra_successors(
+fn list_extra_successors(
     agents: &[NodeId],
     shard: GroupId,
     shard_count: usize,
@@ -215,7 +223,9 @@ mod tests {
             assign_initial_placements(&mut map, SHARD_COUNT as u32);
             let mut used: [BTreeSet<NodeId>; 4] = Default::default();
             for shard in map.list_shards() {
-                let owners = list_owners_by_spread(&map, shard, 3);
+                let home = select_home_agents(&map, shard, 3);
+                let owners =
+                    [Vec::from_iter(home.lane), Vec::from_iter(home.default), home.zone, home.own];
                 let zone = &map.nodes[&find_preferred_leader(&map, shard).unwrap()].zone;
                 assert!(owners[..3].iter().flatten().all(|agent| map.nodes[agent].zone == *zone));
                 used.iter_mut().zip(owners).for_each(|(used, owners)| used.extend(owners));
@@ -234,8 +244,7 @@ mod tests {
             }));
         }
         assign_initial_placements(&mut map, SHARD_COUNT as u32);
-        let list_owners =
-            |shard| list_owners_by_spread(&map, shard, 3)[Spread::default() as usize].clone();
+        let list_owners = |shard| Vec::from_iter(select_home_agents(&map, shard, 3).default);
         let sets: Vec<_> = map.list_shards().map(list_owners).collect();
         assert!((0..12).all(|index| count_shards(&sets, index) == 2), "{sets:?}");
     }

@@ -6,15 +6,11 @@
 //! - A link is dialed, or its index reused, only while its status is `Down`. Its assignments end
 //!   then, and each route drops them at its next use.
 
-use std::collections::BTreeMap;
-
-use tailfold_protocol::{
-    AppId, GroupId, MonotonicTime, NodeId, WorkloadIndex,
-    agent::{Placement, Spread},
-};
+use tailfold_protocol::{AppId, GroupId, MonotonicTime, NodeId, WorkloadIndex, agent::Placement};
 
 use crate::{
-    DispatchCounters, affinity::compute_score, config::DispatchConfig, health::Status, link::Link,
+    DispatchCounters, affinity::compute_score, config::DispatchConfig, health::Status,
+    legacy_placement::LegacyPlacement, link::Link, planner::Planner,
 };
 
 /// An index in [`AgentTable::links`].
@@ -24,20 +20,28 @@ pub(crate) struct AgentTable {
     pub shard: GroupId,
     pub config: DispatchConfig,
     pub links: Vec<Link>,
-    pub overrides: BTreeMap<WorkloadIndex, NodeId>,
-    pub spreads: BTreeMap<AppId, Spread>,
+    pub planner: Planner,
+    pub legacy_placement: LegacyPlacement,
     pub version: u32,
     pub counters: DispatchCounters,
 }
 
 impl AgentTable {
-    pub fn new(shard: GroupId, config: DispatchConfig, placement: &Placement) -> Self {
+    pub fn new(
+        now: MonotonicTime,
+        shard: GroupId,
+        config: DispatchConfig,
+        placement: &Placement,
+        seed: u64,
+    ) -> Self {
+        let mut planner =
+            Planner::new(now, config.expensive_input_us, &placement.owner_tables, seed);
         Self {
             shard,
             config,
             links: Vec::new(),
-            overrides: placement.overrides.clone(),
-            spreads: placement.spreads.clone(),
+            legacy_placement: LegacyPlacement::new(placement, &mut planner),
+            planner,
             version: 1,
             counters: DispatchCounters::default(),
         }
@@ -68,30 +72,19 @@ impl AgentTable {
         nodes
     }
 
-    pub fn get_spread(&self, app: AppId) -> Spread {
-        self.spreads.get(&app).copied().unwrap_or_default().max(self.config.min_spread)
-    }
-
-    pub fn set_spread(&mut self, app: AppId, spread: Spread) {
-        self.version += u32::from(self.get_spread(app) != spread);
-        if spread == Spread::default() {
-            self.spreads.remove(&app);
-        } else {
-            self.spreads.insert(app, spread);
-        }
-    }
-
     /// Derives each link's status, and returns whether one changed.
     pub fn update_statuses(&mut self, now: MonotonicTime) -> bool {
         let mut statuses: Vec<_> = self.links.iter().map(|link| derive_status(link, now)).collect();
-        // A substitute stays while the shard has too few agents, or too few zones, without it.
+        // A substitute stays while the shard borrows it, or has too few agents or zones without it.
         let is_member = |link: &&Link| link.is_home && derive_status(link, now).is_healthy();
         let mut zones: Vec<_> =
             self.links.iter().filter(is_member).map(|link| &link.zone).collect();
         for (link, status) in self.links.iter().zip(&mut statuses) {
             if *status == Status::Substitute {
                 let adds_zone = zones.iter().all(|zone| *zone == zones[0] && **zone != link.zone);
-                if zones.len() < self.config.min_agents_per_shard || adds_zone {
+                let is_borrowed =
+                    now < link.health.trial_ends_at || self.planner.is_agent_used(link.node);
+                if zones.len() < self.config.min_agents_per_shard || adds_zone || is_borrowed {
                     zones.push(&link.zone);
                 } else {
                     *status = Status::Leaving;
@@ -111,22 +104,24 @@ impl AgentTable {
 
     /// Returns the responsive agent that should own `workload`.
     ///
-    /// If the top-ranked agent of its spread is unfit, the result is the agent that
+    /// If the planned owner is unfit and has no substitute, the result is the agent that
     /// [`Self::select_successor`] returned for it, so that a standby becomes the owner.
     pub fn select_owner(&self, workload: WorkloadIndex, app: AppId) -> Option<LinkIndex> {
-        let pinned = self
-            .overrides
-            .get(&workload)
-            .and_then(|node| self.find_link(|link| link.node == *node));
-        let first = pinned.or_else(|| {
-            let spread = self.get_spread(app);
-            let owners = self.enumerate_links().filter(|(_, link)| link.owns_at(spread));
-            let get_score = |link: &Link| compute_score(self.shard, workload, link.node);
-            owners.max_by_key(|(_, link)| get_score(link)).map(|(index, _)| index)
-        });
+        let (planned, home) =
+            (self.planner.find_owner(app, workload), self.planner.get_home_agents());
+        let owner = (planned.map(|planned| planned.owner))
+            .or_else(|| self.legacy_placement.find_owner(home, self.shard, (app, workload)))
+            .or(home.default);
+        let find_agent = |agent: Option<NodeId>| self.find_link(|link| Some(link.node) == agent);
+        let first = find_agent(owner);
         let status = first.map_or(Status::Down, |index| self.get_link(index).status);
         if status.is_healthy() {
             return first;
+        }
+        if let Some(index) = find_agent(planned.and_then(|planned| planned.substitute))
+            && self.get_link(index).status.is_healthy()
+        {
+            return Some(index);
         }
         let successor = self.select_successor(workload, first);
         let is_better = successor.is_some_and(|index| self.get_link(index).status > status);

@@ -3,7 +3,6 @@
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
-use tailfold_protocol::agent::Spread;
 use tailfold_protocol::delay::TimeoutPolicy;
 
 /// How workloads leave an agent that stops answering. journal/takeover-policy.md compares them.
@@ -46,9 +45,10 @@ pub struct DispatchConfig {
     pub early_dispatch: bool,
     /// Whether a loaded leader replicates inputs together with their steps. See journal/shared-commits.md.
     pub shared_commits: bool,
-    /// The fewest agents that own an application's workloads. A wider spread makes each takeover
-    /// smaller, and costs frames and wake-ups. See journal/active-agents.md.
-    pub min_spread: Spread,
+    /// The mean CPU time of an input from which an application uses all of a shard's agents. Below it,
+    /// the frames and wake-ups of further agents cost more than the inputs. 0 makes each takeover
+    /// smaller for about half as much CPU time again; see journal/active-agents.md.
+    pub expensive_input_us: u32,
     /// A fixed time for which an agent may leave inputs unanswered before its successors get them.
     /// With 0, it follows each agent's answer times. journal/adaptive-timeouts.md compares the two.
     pub hedge_timeout_ms: u64,
@@ -72,7 +72,7 @@ impl Default for DispatchConfig {
             takeover_policy: TakeoverPolicy::default(),
             early_dispatch: true,
             shared_commits: true,
-            min_spread: Spread::Lane,
+            expensive_input_us: 40,
             hedge_timeout_ms: 0,
             lease_timeout_ms: 2000,
             min_agents_per_shard: 3,

@@ -1,15 +1,15 @@
 //! Decides which agents a shard's leader dials.
 //!
 //! The home agents are always dialed. Other agents are dialed as substitutes while the shard has too few
-//! agents or zones, and many at a time while inputs wait and no agent responds.
+//! agents or zones, when the planner looks for room, and many at a time while inputs wait and no agent responds.
 
-use std::{collections::BTreeSet, time::Duration};
+use std::time::Duration;
 
-use tailfold_protocol::{MonotonicTime, NodeId, Role, Term, agent::Placement};
+use tailfold_protocol::{MonotonicTime, NodeId, Role, Term, agent::Placement, cluster::NodeInfo};
 use tailfold_service::Context;
 
 use crate::{
-    affinity::{list_extra_successors, list_owners_by_spread},
+    affinity::select_home_agents,
     agent_table::{AgentTable, LinkIndex},
     health::Status,
     link::Link,
@@ -19,6 +19,9 @@ const DIAL_INTERVAL: Duration = Duration::from_millis(250);
 const OUTAGE_DIAL_INTERVAL: Duration = Duration::from_millis(50);
 /// The number of dials doubles in each round of an outage, up to this count.
 const MAX_DIALS_PER_ROUND: usize = 32;
+
+/// An agent that was dialed for its room stays connected this long, and then while it has buckets.
+const TRIAL_DURATION: Duration = Duration::from_secs(2);
 
 pub(crate) struct AgentConnector {
     term: Term,
@@ -76,14 +79,14 @@ impl AgentConnector {
         self.is_every_agent_draining =
             map.list_nodes(Role::Agent).all(|(_, info)| info.is_draining);
         let min_count = agent_table.config.min_agents_per_shard.max(1);
-        let owners = list_owners_by_spread(map, context.group, min_count);
-        let successors =
-            list_extra_successors(&self.candidates, context.group, map.shards.len(), min_count);
-        let home: BTreeSet<_> = owners.iter().flatten().copied().chain(successors).collect();
+        let home_agents = select_home_agents(map, context.group, min_count);
+        let mut home = home_agents.all.clone();
+        home.extend(home_agents.lane.filter(|_| agent_table.legacy_placement.has_lane_spread()));
+        let mut is_changed = *agent_table.planner.get_home_agents() != home_agents;
+        agent_table.planner.set_home_agents(home_agents);
         self.candidates.retain(|node| !home.contains(node));
         let start = self.seed % self.candidates.len().max(1) as u64;
         self.candidates.rotate_left(start as usize);
-        let mut is_changed = false;
         for link in &mut agent_table.links {
             let is_home = home.contains(&link.node);
             is_changed |= std::mem::replace(&mut link.is_home, is_home) != is_home;
@@ -93,8 +96,6 @@ impl AgentConnector {
             is_changed |= !std::mem::replace(&mut agent_table.get_link_mut(index).is_home, true);
         }
         for link in &mut agent_table.links {
-            let is_owner = owners.each_ref().map(|nodes| nodes.contains(&link.node));
-            is_changed |= std::mem::replace(&mut link.is_owner_by_spread, is_owner) != is_owner;
             is_changed |= copy_node_info(context, link);
         }
         agent_table.version += u32::from(is_changed);
@@ -143,11 +144,36 @@ impl AgentConnector {
         let missing_count = agent_table.config.min_agents_per_shard.saturating_sub(zones.len());
         self.outage_dial_count =
             if is_outage { MAX_DIALS_PER_ROUND.min(self.outage_dial_count * 2) } else { 1 };
-        let (mut dial_count, excluded_zone) = match missing_count {
+        let (dial_count, excluded_zone) = match missing_count {
             _ if is_outage => (self.outage_dial_count, None),
             0 if zones.iter().all(|zone| *zone == zones[0]) => (1, zones.first().copied().cloned()),
             _ => (missing_count, None),
         };
+        let is_eligible = |info: &NodeInfo| {
+            (is_outage || !info.is_draining) && Some(&info.zone) != excluded_zone.as_ref()
+        };
+        self.dial_candidates(context, agent_table, dial_count, is_eligible, MonotonicTime(0));
+    }
+
+    /// Dials `dial_count` further agents, whose room the planner can then use.
+    pub fn start_trials(
+        &mut self,
+        context: &mut Context<'_>,
+        agent_table: &mut AgentTable,
+        dial_count: usize,
+    ) {
+        let ends_at = context.now.monotonic + TRIAL_DURATION;
+        self.dial_candidates(context, agent_table, dial_count, |info| !info.is_draining, ends_at);
+    }
+
+    fn dial_candidates(
+        &mut self,
+        context: &mut Context<'_>,
+        agent_table: &mut AgentTable,
+        mut dial_count: usize,
+        is_eligible: impl Fn(&NodeInfo) -> bool,
+        trial_ends_at: MonotonicTime,
+    ) {
         let map = context.cluster_map;
         let mut visited_count = 0;
         for node in &self.candidates {
@@ -155,8 +181,7 @@ impl AgentConnector {
                 break;
             }
             visited_count += 1;
-            let info = &map.nodes[node];
-            if (info.is_draining && !is_outage) || Some(&info.zone) == excluded_zone.as_ref() {
+            if !is_eligible(&map.nodes[node]) {
                 continue;
             }
             let index = find_or_add_link(agent_table, *node);
@@ -164,6 +189,7 @@ impl AgentConnector {
             if !link.is_connected() {
                 copy_node_info(context, link);
                 link.dial(context, self.term);
+                link.health.trial_ends_at = trial_ends_at;
                 dial_count -= 1;
             }
         }

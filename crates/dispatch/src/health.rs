@@ -55,6 +55,8 @@ pub(crate) struct Health {
     pub hedge_timeout: Option<AdaptiveTimeout>,
     /// The latest slow measurement of the current probation, while the agent stays slow.
     pub degradation: Option<Degradation>,
+    /// Until this time, the agent stays connected although the shard does not need it.
+    pub trial_ends_at: MonotonicTime,
     failure_count: u32,
     failed_at: MonotonicTime,
     /// The start of a failure from which the agent has not recovered.

@@ -15,8 +15,9 @@ mod detector;
 mod dormancy;
 mod fragmentation;
 mod health;
+mod legacy_placement;
 mod link;
-mod placement;
+mod planner;
 mod restore_reads;
 mod route;
 mod router;
@@ -28,8 +29,10 @@ mod workload_map;
 use std::time::Duration;
 
 pub use self::{
+    affinity::{HomeAgents, select_home_agents},
     backlogs::Backlog,
     config::{DispatchConfig, TakeoverPolicy},
+    planner::{Fitness, PLANNING_INTERVAL, PlanSummary, Planner, WorkloadOwner},
     workload_map::WorkloadMap,
 };
 use tailfold_service::{Context, Session};
@@ -58,7 +61,6 @@ use self::{
     dormancy::DormancyScanner,
     fragmentation::FragmentationScanner,
     link::Urgency,
-    placement::PlacementPolicy,
     restore_reads::{RestoreReader, RestoreRequest},
     router::Router,
     sweep::Sweeper,
@@ -108,7 +110,7 @@ pub struct ShardAccess<'a> {
 pub struct DispatchCounters {
     /// Suspicions of an agent.
     pub hedge_count: u64,
-    /// Ended leases, and workloads that were moved because of load.
+    /// Ended leases, and rebalancings because of load.
     pub move_count: u64,
 }
 
@@ -132,13 +134,17 @@ pub struct Dispatcher {
     connector: AgentConnector,
     detector: FailureDetector,
 
-    placement_policy: PlacementPolicy,
     dormancy_scanner: DormancyScanner,
     fragmentation_scanner: FragmentationScanner,
     restore_reader: RestoreReader,
     delta_announcer: DeltaAnnouncer,
 
-    proposed_placement: Placement,
+    /// The lease holders in the last proposed placement.
+    proposed_agents: Vec<NodeId>,
+    /// Whether the planner's tables have changed since then.
+    has_unproposed_tables: bool,
+    /// Whether a report has asked for a plan.
+    is_plan_due: bool,
     next_tick_at: MonotonicTime,
     /// No agent can need attention before this time, unless a message resets it.
     next_check_at: MonotonicTime,
@@ -161,7 +167,7 @@ impl Dispatcher {
         seed: u64,
     ) -> Self {
         let now = context.now.monotonic;
-        let mut agent_table = AgentTable::new(context.group, config, &state.placement);
+        let mut agent_table = AgentTable::new(now, context.group, config, &state.placement, seed);
         let connector =
             AgentConnector::new(context, &mut agent_table, &state.placement, term, seed);
         agent_table.update_statuses(now);
@@ -173,13 +179,14 @@ impl Dispatcher {
             connector,
             detector: FailureDetector::default(),
 
-            placement_policy: PlacementPolicy::new(seed),
             dormancy_scanner: DormancyScanner::default(),
             fragmentation_scanner: FragmentationScanner::default(),
             restore_reader: RestoreReader::default(),
             delta_announcer: DeltaAnnouncer::default(),
 
-            proposed_placement: state.placement.clone(),
+            proposed_agents: state.placement.agents.clone(),
+            has_unproposed_tables: false,
+            is_plan_due: false,
             next_tick_at: now,
             next_check_at: now,
             outage_since: None,
@@ -266,20 +273,15 @@ impl Dispatcher {
         link.channel.saturated_apps = report.saturated_apps;
         link.channel.is_starting = report.is_starting;
         link.channel.iteration_cpu_time = Duration::from_micros(report.iteration_cpu_us.into());
-        if let Some(load) = report.load {
-            link.channel.load.total = load.busy_millicores.saturating_mul(1000);
-        }
-        if let Some(usage) = report.usage {
-            let to_load = |cpu_ns: u64| (cpu_ns * 1000 / u64::from(usage.period_us.max(1))) as u32;
-            let loads =
-                usage.workloads.iter().map(|item| (item.workload, to_load(item.usage.cpu_ns)));
-            link.channel.load.hottest = loads.collect();
-            link.channel.load.hottest.sort_unstable_by_key(|(_, load)| std::cmp::Reverse(*load));
-        }
         if is_first || !link.status.is_responsive() {
             self.next_check_at = self.next_check_at.min(now);
         }
-        let agent = link.node;
+        let (agent, planner) = (link.node, &mut self.router.agent_table.planner);
+        if report.load.is_some_and(|load| planner.record_load(now, agent, load))
+            | report.usage.as_ref().is_some_and(|usage| planner.record_usage(agent, usage))
+        {
+            (self.is_plan_due, self.next_check_at) = (true, self.next_check_at.min(now));
+        }
         let get_input_tail = |workload| self.router.get_input_tail(shard.state, workload);
         shard.proposals.push_steps(agent, report.steps, &get_input_tail);
         for workload in report.lagging_standbys {
@@ -300,6 +302,9 @@ impl Dispatcher {
                     })
                 }
                 Notice::StandbyNeeded(workload) => {
+                    if let Some(Workload { app, .. }) = shard.state.get_workload(workload) {
+                        self.router.agent_table.planner.record_standby(*app, workload);
+                    }
                     self.router.update_route(shard.state, workload, |route| {
                         route.is_slow_to_restore = true
                     });
@@ -316,8 +321,11 @@ impl Dispatcher {
                 Notice::InvalidModule { workload, revision, deployment, reason } => {
                     shard.proposals.report_invalid_module(workload, revision, deployment, reason);
                 }
-                Notice::Utilization(utilization) => channel.utilization = utilization,
-                Notice::Load(load) => channel.load = load,
+                Notice::Utilization(utilization) => {
+                    channel.utilization = utilization;
+                    self.router.agent_table.planner.record_utilization(agent, utilization);
+                }
+                Notice::Load(_) => {}
                 Notice::Stopping => {
                     channel.is_stopping = true;
                     self.next_check_at = self.next_check_at.min(now);

@@ -7,7 +7,7 @@ use std::{
 
 use tailfold_protocol::{
     AppId, ConnectionId, MonotonicTime, NodeId, Term, Timestamp, WorkloadIndex,
-    agent::{AgentMessage, FeedBatch, FeedItem, Load, Spread, Utilization},
+    agent::{AgentMessage, FeedBatch, FeedItem, Utilization},
     codec::batch::measure_batch,
     delay::{ConfirmedTimer, TimeoutPolicy},
     deployment::Deployment,
@@ -73,7 +73,6 @@ pub(crate) struct Channel {
     pub is_starting: bool,
     /// See `Report::iteration_cpu_us`.
     pub iteration_cpu_time: Duration,
-    pub load: Load,
     pub utilization: Utilization,
 }
 
@@ -81,8 +80,6 @@ pub(crate) struct Link {
     pub node: NodeId,
     pub zone: String,
     pub is_home: bool,
-    /// Whether the agent owns workloads of an application with each [`Spread`].
-    pub is_owner_by_spread: [bool; Spread::VALUES.len()],
     /// Whether the cluster map marks the agent as draining or lacks it.
     pub is_draining: bool,
     /// Changes in `AgentTable::update_statuses` only.
@@ -101,7 +98,6 @@ impl Link {
             node,
             zone: String::new(),
             is_home: false,
-            is_owner_by_spread: Default::default(),
             is_draining: false,
             status: Status::Down,
             lease_table_version: 0,
@@ -110,11 +106,6 @@ impl Link {
             redial_at: MonotonicTime(0),
             redial_delay: MIN_REDIAL_DELAY,
         }
-    }
-
-    #[inline]
-    pub fn owns_at(&self, spread: Spread) -> bool {
-        self.is_owner_by_spread[spread as usize]
     }
 
     pub fn is_connected(&self) -> bool {

@@ -176,15 +176,17 @@ impl Route {
         self.feeds.iter_mut().find(|feed| feed.link == link)
     }
 
-    /// Moves the assignments one step toward the agent table's choice.
+    /// Moves the assignments one step toward the agent table's choice. Returns whether it sent one.
     pub fn reconcile(
         &mut self,
         agent_table: &mut AgentTable,
         index: WorkloadIndex,
         workload: &Workload,
-    ) {
+    ) -> bool {
         self.table_version = agent_table.version;
-        let Some(plan) = self.plan_roles(agent_table, index, workload.app) else { return };
+        let Some(plan) = self.plan_roles(agent_table, index, workload.app) else { return false };
+        let has_new_role = (plan.iter())
+            .any(|(link, role)| self.find_feed(*link).is_none_or(|feed| feed.role != *role));
         self.feeds.retain(|feed| {
             let is_planned = plan.iter().any(|(link, _)| *link == feed.link);
             if !is_planned {
@@ -207,6 +209,7 @@ impl Route {
                 }
             }
         }
+        has_new_role
     }
 
     /// Returns `None` if no agent responds.

@@ -61,6 +61,7 @@ impl Router {
         input: &InputRecord<'_>,
     ) {
         self.backlogs.record_input(workload.app, input.data.len());
+        self.agent_table.planner.record_input(workload.app, index);
         let is_oldest = input.offset == workload.position.next_input_offset;
         self.update_backlog(index, workload, is_oldest, |route| match input.cause.decode() {
             Ok(Some(InputCause::Message { .. })) => {

@@ -13,7 +13,6 @@ use crate::{
     agent_table::AgentTable,
     health::Status,
     link::{Link, Urgency},
-    placement::BUSY_LOAD,
 };
 
 /// An agent is slow if its mean answer time exceeds the minimum, and that of the fastest agent by
@@ -21,6 +20,8 @@ use crate::{
 const SLOW_TICK_COUNT: u32 = 6;
 const MIN_SLOW_ANSWER_TIME: Duration = Duration::from_millis(10);
 const SLOW_ANSWER_FACTOR: u32 = 5;
+/// An agent that folds for this much of a core is left to the planner.
+const BUSY_FOLD_PERMILLE: u32 = 300;
 /// An agent on probation is slow while at least this many of its last eight ticks are. Each of those
 /// ticks measures a single probe, which any short pause can delay.
 const PROBATION_SLOW_TICK_COUNT: u32 = 4;
@@ -47,7 +48,7 @@ pub(crate) fn detect_slow_agents(context: &Context<'_>, agent_table: &mut AgentT
     for (link, answer_time) in agent_table.links.iter_mut().zip(answer_times) {
         let Some(delay) = answer_time else { continue };
         let is_slow = delay > limit.max(link.channel.iteration_cpu_time * SLOW_ANSWER_FACTOR)
-            && link.channel.load.total < BUSY_LOAD;
+            && link.channel.utilization.fold_time.permille < BUSY_FOLD_PERMILLE;
         let slow_ticks = (link.channel.slow_ticks << 1) | u8::from(is_slow);
         link.channel.slow_ticks = slow_ticks;
         let degradation =

@@ -1,14 +1,15 @@
 //! The dispatcher's periodic check of its agents.
 
-use std::time::Duration;
+use std::{collections::BTreeMap, time::Duration};
 
 use tailfold_service::Context;
 
-use tailfold_protocol::{MonotonicTime, Role, agent::Placement};
+use tailfold_protocol::{AppId, MonotonicTime, Role, agent::Placement, version::FormatVersion};
+use tailfold_shard_state::ShardState;
 
 use crate::{
-    AgentProposals, Dispatcher, ShardAccess, health::Status, router::TICK_INTERVAL,
-    slowness::detect_slow_agents,
+    AgentProposals, Dispatcher, ShardAccess, agent_table::AgentTable, health::Status, link::Link,
+    planner::Fitness, router::TICK_INTERVAL, slowness::detect_slow_agents,
 };
 
 /// The interval of the check whether a leaving agent has handed over all its workloads.
@@ -25,23 +26,19 @@ impl Dispatcher {
             detect_slow_agents(context, &mut self.router.agent_table);
         }
         self.router.set_time(now);
-        if is_tick {
-            let apps = (0..state.deployments.len() as u32).map(tailfold_protocol::AppId);
-            let workload_counts =
-                Vec::from_iter(apps.map(|app| state.workloads.count_workloads(app)));
-            self.placement_policy.tick(now, &workload_counts, &mut self.router.agent_table);
-        }
         let is_changed = self.router.agent_table.update_statuses(now);
         if is_changed {
             self.detector.record_takeover(now);
         }
+        let has_moves = (std::mem::take(&mut self.is_plan_due) || is_tick || is_changed)
+            && self.plan_placement(context, state);
         let has_waiting_inputs = state.count_runnable_inputs() > 0;
         let needs_agent = has_waiting_inputs || now < self.query_waits_until;
         let is_handover =
             self.router.agent_table.links.iter().any(|link| link.status == Status::Leaving);
         if is_changed || (is_handover && self.sweeper.get_deadline().is_none()) {
             self.sweeper.start_full_sweep(now, &self.router);
-        } else if is_tick && has_waiting_inputs {
+        } else if has_moves || (is_tick && has_waiting_inputs) {
             self.sweeper.start_sweep(now, &self.router);
         }
         let is_throttled = |app| shard.proposals.has_delayed_steps(now, app);
@@ -63,7 +60,15 @@ impl Dispatcher {
             self.fragmentation_scanner.request_snapshots(state, durable_index, &mut self.router);
             self.router.backlogs.tick();
 
-            self.replicate_placement(shard.proposals);
+            // A placement would use up the reserve that a full disk keeps for elections.
+            if context
+                .consensus
+                .find_full_disk()
+                .or(context.consensus.find_exhausted_wal())
+                .is_none()
+            {
+                self.replicate_placement(state, shard.proposals);
+            }
         }
         let agent_table = &mut self.router.agent_table;
         let has_workloads = !state.workloads.is_empty();
@@ -103,17 +108,50 @@ impl Dispatcher {
         }
     }
 
-    fn replicate_placement(&mut self, proposals: &mut dyn AgentProposals) {
-        let agent_table = &self.router.agent_table;
-        let placement = Placement {
-            agents: agent_table.list_lease_holders(),
-            overrides: agent_table.overrides.clone(),
-            spreads: agent_table.spreads.clone(),
-            owner_tables: Default::default(),
-        };
-        if placement != self.proposed_placement {
-            self.proposed_placement = placement.clone();
-            proposals.set_placement(placement);
+    /// Returns whether a workload has a new owner.
+    fn plan_placement(&mut self, context: &mut Context<'_>, state: &ShardState) -> bool {
+        let (now, agent_table) = (context.now.monotonic, &mut self.router.agent_table);
+        let AgentTable { planner, legacy_placement, links, .. } = agent_table;
+        let ends_legacy = state.active_version >= FormatVersion::V5
+            && legacy_placement.convert_to_tables(now, planner);
+        let apps = (0..state.deployments.len() as u32).map(AppId);
+        let workload_counts = Vec::from_iter(apps.map(|app| state.workloads.count_workloads(app)));
+        let agents = links.iter().filter_map(|link| Some((link.node, get_fitness(link)?)));
+        let summary = planner.plan_placement(now, agents, &workload_counts);
+        if summary.has_load_moves {
+            tracing::debug!(shard = %agent_table.shard, "moving workloads because of load");
+            agent_table.counters.record_move("load");
         }
+        self.connector.start_trials(context, agent_table, summary.dial_count);
+        let has_changes = summary.has_changes || ends_legacy;
+        agent_table.version += u32::from(has_changes);
+        self.has_unproposed_tables |= has_changes;
+        has_changes
+    }
+
+    /// Format version 4 cannot store the tables, so each of its leaders plans anew.
+    fn replicate_placement(&mut self, state: &ShardState, proposals: &mut dyn AgentProposals) {
+        let AgentTable { planner, legacy_placement, .. } = &self.router.agent_table;
+        let agents = self.router.agent_table.list_lease_holders();
+        let stores_tables = state.active_version >= FormatVersion::V5;
+        if agents != self.proposed_agents || (stores_tables && self.has_unproposed_tables) {
+            self.has_unproposed_tables &= !stores_tables;
+            self.proposed_agents.clone_from(&agents);
+            proposals.set_placement(Placement {
+                agents,
+                overrides: legacy_placement.overrides.clone(),
+                spreads: legacy_placement.spreads.clone(),
+                owner_tables: if stores_tables { planner.build_tables() } else { BTreeMap::new() },
+            });
+        }
+    }
+}
+
+fn get_fitness(link: &Link) -> Option<Fitness> {
+    match link.status {
+        Status::Down | Status::Leaving | Status::OnProbation => None,
+        Status::Suspected => Some(Fitness::Suspected),
+        Status::Substitute | Status::Home if link.channel.is_starting => Some(Fitness::Starting),
+        Status::Substitute | Status::Home => Some(Fitness::Ready),
     }
 }

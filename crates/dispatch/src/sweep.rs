@@ -134,8 +134,11 @@ impl Sweeper {
             }
         });
         let third_owner_count = if route.is_stalled { route.third_owner_count } else { 0 };
-        if route.table_version != agent_table.version && (is_needed || is_leaving) {
-            route.reconcile(agent_table, index, workload);
+        if route.table_version != agent_table.version
+            && (is_needed || is_leaving)
+            && (route.reconcile(agent_table, index, workload)
+                || !agent_table.has_responsive_agent())
+        {
             if !route.is_stalled {
                 route.progress_tick = *tick;
             }

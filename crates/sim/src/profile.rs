@@ -10,7 +10,6 @@ use tailfold_dispatch::{DispatchConfig, TakeoverPolicy};
 use tailfold_log::ReplicationConfig;
 use tailfold_protocol::{
     NodeId, Role,
-    agent::Spread,
     cluster::{ClusterMap, NodeInfo, Retention},
     placement::assign_initial_placements,
 };
@@ -156,7 +155,7 @@ impl Profile {
                     LeaseOnly,
                 ]),
                 window_bytes: scheduler.draw_item(&[1 << 10, 1 << 20]),
-                min_spread: scheduler.draw_item(&Spread::VALUES),
+                expensive_input_us: scheduler.draw_item(&[40, 40, 0, 0]),
                 ..DispatchConfig::default()
             },
             client: CoreConfig { timeout: self.client_timeout, ..CoreConfig::default() },

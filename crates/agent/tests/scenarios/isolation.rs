@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use tailfold_agent::AgentConfig;
 use tailfold_dispatch::DispatchConfig;
-use tailfold_protocol::{agent::Spread, machine::JobClass, throttle::ThrottledResource};
+use tailfold_protocol::{machine::JobClass, throttle::ThrottledResource};
 
 use crate::{
     cluster::{Cluster, NEIGHBOR_APP, WORKLOAD_COUNT, to_agent, to_key},
@@ -15,17 +15,17 @@ use crate::{
 const NORMAL_LATENCY: Duration = Duration::from_millis(10);
 
 fn start_with_neighbor(agent_count: u32, max_instance_bytes: u64) -> Cluster {
-    start_with_spread(agent_count, max_instance_bytes, Spread::default())
+    start_with_config(agent_count, max_instance_bytes, DispatchConfig::default())
 }
 
-fn start_with_spread(agent_count: u32, max_instance_bytes: u64, min_spread: Spread) -> Cluster {
+fn start_with_config(
+    agent_count: u32,
+    max_instance_bytes: u64,
+    dispatch_config: DispatchConfig,
+) -> Cluster {
     let config =
         AgentConfig { guest_thread_count: 4, max_instance_bytes, ..AgentConfig::default() };
-    let mut cluster = Cluster::start(
-        agent_count,
-        DispatchConfig { min_spread, ..DispatchConfig::default() },
-        config,
-    );
+    let mut cluster = Cluster::start(agent_count, dispatch_config, config);
     cluster.deploy_neighbor();
     cluster.run_load(50);
     cluster.finish_outputs();
@@ -82,7 +82,19 @@ fn only_the_application_with_looping_inputs_spreads_and_a_new_leader_keeps_its_o
 
 #[test]
 fn looping_inputs_delay_no_cheaper_input_and_get_no_second_owner() {
-    let mut cluster = start_with_spread(2, 1 << 30, Spread::All);
+    let mut cluster = start_with_config(
+        2,
+        1 << 30,
+        DispatchConfig { expensive_input_us: 0, ..Default::default() },
+    );
+    for _ in 0..20 {
+        cluster.append_inputs([("neighbor-first".into(), InputKind::Plain)]);
+        cluster.run_idle(5);
+    }
+    cluster.run_load(1000);
+    cluster.finish_outputs();
+    // The handovers to the second agent have repeated a few steps.
+    let refused_step_count = cluster.get_status().refused_step_count;
     cluster.agents.values_mut().for_each(|agent| agent.held_class = Some(JobClass::LongGuest));
     append_to_neighbor(&mut cluster, 60, InputKind::ExhaustGas);
     cluster.run_load(4000);
@@ -101,7 +113,10 @@ fn looping_inputs_delay_no_cheaper_input_and_get_no_second_owner() {
     cluster.agents.values_mut().for_each(|agent| agent.held_class = None);
     cluster.finish_outputs();
     let status = cluster.get_status();
-    assert_eq!((status.hedge_count, status.move_count, status.refused_step_count), (0, 0, 0));
+    assert_eq!(
+        (status.hedge_count, status.move_count, status.refused_step_count),
+        (0, 0, refused_step_count)
+    );
 }
 
 #[test]

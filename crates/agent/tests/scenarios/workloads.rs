@@ -287,7 +287,10 @@ fn reads_skipped_and_discarded_inputs_from_the_store() {
 fn moves_two_hot_workloads_apart_and_keeps_them_apart_under_a_new_leader() {
     let mut cluster = start_with_agents(3, AgentConfig::default());
     cluster.run_load(100);
+    cluster.append_inputs((0..400).map(|index| (to_key(index % 40), InputKind::ExhaustGas)));
+    cluster.run_load(1000);
     let owners = cluster.list_owners();
+    assert_eq!(std::collections::BTreeSet::from_iter(&owners).len(), 3, "the inputs are expensive");
     let neighbour = (1..owners.len()).find(|index| owners[*index] == owners[0]).unwrap();
     for _ in 0..4500 {
         cluster.append_inputs(

@@ -9,7 +9,7 @@ use crate::{AppId, WorkloadIndex};
 /// An agent measures its load at this interval while it has work.
 pub const LOAD_SAMPLE_INTERVAL: std::time::Duration = std::time::Duration::from_millis(25);
 /// The time constant of the moving averages in [`AgentLoad`].
-pub const LOAD_SMOOTHING_TIME: std::time::Duration = std::time::Duration::from_millis(200);
+pub const LOAD_SMOOTHING_TIME: std::time::Duration = std::time::Duration::from_millis(100);
 /// A saturated agent whose waiting inputs need this long reports each sample at once.
 pub const URGENT_QUEUE_DELAY_US: u32 = 10_000;
 

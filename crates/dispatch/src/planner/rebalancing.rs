@@ -1,0 +1,370 @@
+//! Moves buckets from busy and unfit agents to those with room.
+
+use std::collections::BTreeMap;
+
+use tailfold_protocol::{MonotonicTime, agent::LOAD_SMOOTHING_TIME};
+
+use super::{AgentIndex, Application, Fitness, Fleet, Planner, buckets::Bucket};
+
+/// Below these levels an agent's queue is short, and a move gains nothing. A move of a cheap application
+/// also costs frames.
+const MIN_EXPENSIVE_SOURCE_LEVEL: f32 = 0.5;
+const MIN_CHEAP_SOURCE_LEVEL: f32 = 0.75;
+/// Levels count as unequal from half of the mean room, within these bounds. The lower one is their noise.
+const MIN_LEVEL_GAP: f32 = 0.06;
+const MAX_LEVEL_GAP: f32 = 0.2;
+/// A bucket moves only if it asks for more CPU time in this many seconds than its move takes.
+const PAYBACK_S: f32 = 10.0;
+const WORKLOAD_MOVE_S: f32 = 0.001;
+const MOVED_BYTES_PER_S: f32 = 200e6;
+/// A bucket above this level would overload another agent as well, so its neighbors move instead. It
+/// leaves only for an agent with this many times the capacity.
+const DOMINANT_LEVEL: f32 = 0.7;
+const DOMINANT_CAPACITY_FACTOR: f32 = 1.25;
+/// A move fills its target up to this level, because moves between full agents only add work. A bucket
+/// above [`LARGE_LEVEL`] fits nowhere in a busy fleet, so it may displace smaller ones.
+const MAX_TARGET_LEVEL: f32 = 0.92;
+const LARGE_LEVEL: f32 = 0.2;
+const MIN_BORROWED_ROOM: f32 = 0.15;
+/// Bounds what one overloaded agent adds to a mean.
+const MAX_COUNTED_LEVEL: f32 = 1.5;
+/// The room of a full agent when buckets have to go somewhere.
+const MIN_FORCED_ROOM: f32 = 0.02;
+
+/// A seeded sequence, so that a simulation is reproducible.
+pub(super) struct Random {
+    seed: u64,
+    draw_count: u64,
+}
+
+impl Random {
+    pub fn new(seed: u64) -> Self {
+        Self { seed, draw_count: 0 }
+    }
+
+    /// Returns a value from 0 up to but excluding 1.
+    fn draw_fraction(&mut self) -> f32 {
+        self.draw_count += 1;
+        let hash = xxhash_rust::xxh3::xxh3_64_with_seed(&self.draw_count.to_le_bytes(), self.seed);
+        (hash >> 40) as f32 / (1 << 24) as f32
+    }
+
+    /// Draws one of `targets` with a probability in proportion to its weight.
+    fn draw_target<'a>(
+        &mut self,
+        targets: &'a mut [Target],
+        get_weight: impl Fn(&Target) -> f32,
+    ) -> Option<&'a mut Target> {
+        let mut remainder = targets.iter().map(&get_weight).sum::<f32>() * self.draw_fraction();
+        targets.iter_mut().find(|target| {
+            let weight = get_weight(target);
+            remainder -= weight;
+            weight > 0.0 && remainder <= 0.0
+        })
+    }
+}
+
+/// An agent that can take buckets, during one plan.
+pub(super) struct Target {
+    pub agent: AgentIndex,
+    pub capacity_cores: f32,
+    pub level: f32,
+    shard_count: f32,
+}
+
+impl Target {
+    /// Expects `cores` from this leader, and as much from some of the `leader_count` leaders that
+    /// move work for the same reason. A single large bucket has no such counterparts.
+    fn add_demand(&mut self, fleet: &mut Fleet, cores: f32, leader_count: f32) {
+        let other_count = (leader_count.min(self.shard_count) - 1.0) / 2.0;
+        let cores = cores + other_count * cores.min(MIN_LEVEL_GAP / 2.0);
+        self.level += cores / self.capacity_cores;
+        fleet.add_demand(self.agent, cores);
+    }
+}
+
+/// A bucket that can move.
+struct Candidate {
+    app_index: usize,
+    bucket_index: usize,
+    cores: f32,
+    move_s: f32,
+    /// What the move adds to the new agent at first. A workload moves at its next input.
+    move_cores: f32,
+}
+
+pub(super) fn compute_mean_level(targets: &[Target]) -> f32 {
+    let cores = targets.iter().map(|item| item.level.min(MAX_COUNTED_LEVEL) * item.capacity_cores);
+    let capacity_cores: f32 = targets.iter().map(|target| target.capacity_cores).sum();
+    if targets.is_empty() { 0.0 } else { cores.sum::<f32>() / capacity_cores }
+}
+
+impl Fleet {
+    fn add_demand(&mut self, agent: AgentIndex, cores: f32) {
+        self.estimates.get_mut(&agent).into_iter().for_each(|estimate| estimate.add_demand(cores));
+    }
+
+    /// Lists the ready agents with free memory. Without `is_urgent`, only lasting room counts.
+    pub fn list_targets(&self, is_urgent: bool) -> Vec<Target> {
+        (self.estimates.iter())
+            .filter(|(agent, estimate)| {
+                self.fitnesses.get(agent) == Some(&Fitness::Ready) && estimate.has_free_memory()
+            })
+            .map(|(agent, estimate)| {
+                let min_level = if is_urgent { 0.0 } else { estimate.get_settled_level() };
+                Target {
+                    agent: *agent,
+                    capacity_cores: estimate.get_capacity_cores(),
+                    level: estimate.get_recent_level().max(min_level) + estimate.get_queue_level(),
+                    shard_count: estimate.get_shard_count(),
+                }
+            })
+            .collect()
+    }
+}
+
+impl Application {
+    fn list_candidates(
+        &self,
+        app_index: usize,
+        is_included: impl Fn(&Bucket) -> bool,
+    ) -> impl Iterator<Item = (&Bucket, Candidate)> {
+        let input_ns = self.cost.get_mean_ns(1).unwrap_or(0.0);
+        let buckets = self.table.iter().flat_map(|table| {
+            table.buckets.iter().enumerate().map(move |(index, bucket)| (table, index, bucket))
+        });
+        buckets.filter(move |(_, _, bucket)| is_included(bucket)).map(
+            move |(table, index, bucket)| {
+                let size_bytes = match bucket.workload_bytes {
+                    0 => self.workload_bytes,
+                    size_bytes => size_bytes as f32,
+                };
+                let move_s =
+                    (WORKLOAD_MOVE_S + size_bytes / MOVED_BYTES_PER_S) * table.workloads_per_bucket;
+                let rate = table.demand.estimate_rate(index);
+                let cores = rate * table.demand.estimate_input_s(index, input_ns);
+                let move_rate = (rate / table.workloads_per_bucket)
+                    .min(1.0 / LOAD_SMOOTHING_TIME.as_secs_f32());
+                let move_cores = move_s * move_rate;
+                (bucket, Candidate { app_index, bucket_index: index, cores, move_s, move_cores })
+            },
+        )
+    }
+}
+
+/// An agent that is too busy.
+struct Source {
+    level: f32,
+    is_urgent: bool,
+    candidates: Vec<Candidate>,
+}
+
+impl Planner {
+    fn get_bucket_mut(&mut self, candidate: &Candidate) -> &mut Bucket {
+        let table = self.applications[candidate.app_index].table.as_mut();
+        &mut table.expect("a candidate is a bucket of a table").buckets[candidate.bucket_index]
+    }
+
+    /// Lists the buckets that `is_included` accepts, with the highest demand first.
+    fn list_buckets(&self, is_included: impl Fn(&Bucket) -> bool) -> Vec<Candidate> {
+        let applications = self.applications.iter().enumerate();
+        let mut candidates: Vec<_> = applications
+            .flat_map(|(index, application)| application.list_candidates(index, &is_included))
+            .map(|(_, candidate)| candidate)
+            .collect();
+        candidates.sort_by(|first, second| second.cores.total_cmp(&first.cores));
+        candidates
+    }
+
+    /// Returns the demand of the buckets that `agent` runs.
+    pub(super) fn estimate_agent_cores(&self, agent: AgentIndex) -> f32 {
+        let candidates = self.list_buckets(|bucket| bucket.get_agent() == agent);
+        candidates.iter().map(|candidate| candidate.cores).sum()
+    }
+
+    /// Gives each of `candidates` to one of `targets`, however full they are. Returns whether any moved.
+    fn distribute_buckets(
+        &mut self,
+        candidates: Vec<Candidate>,
+        mut targets: Vec<Target>,
+        assign_agent: impl Fn(&mut Bucket, AgentIndex),
+    ) -> bool {
+        for candidate in &candidates {
+            // Squaring the room keeps a hot bucket off an agent that it would overload.
+            let get_weight = |target: &Target| {
+                let room = 1.0 - target.level - candidate.cores / target.capacity_cores / 2.0;
+                room.max(MIN_FORCED_ROOM).powi(2) * target.capacity_cores
+            };
+            let Some(target) = self.random.draw_target(&mut targets, get_weight) else { continue };
+            target.add_demand(&mut self.fleet, candidate.cores, f32::MAX);
+            assign_agent(self.get_bucket_mut(candidate), target.agent);
+        }
+        !candidates.is_empty() && !targets.is_empty()
+    }
+
+    /// Gives all buckets that `agent` runs to `targets`.
+    pub(super) fn evacuate_agent(&mut self, agent: AgentIndex, targets: Vec<Target>) -> bool {
+        let candidates = self.list_buckets(|bucket| bucket.get_agent() == agent);
+        self.distribute_buckets(candidates, targets, Bucket::set_agent)
+    }
+
+    /// Gives the buckets of unfit agents substitutes, and returns them to owners that are fit again.
+    /// Returns whether a table has changed.
+    pub(super) fn replace_unfit_agents(&mut self) -> bool {
+        let mut has_changes = false;
+        if self.has_substitutes {
+            for candidate in self.list_buckets(|bucket| bucket.substitute.is_some()) {
+                let Bucket { owner, substitute, .. } = *self.get_bucket_mut(&candidate);
+                let substitute = substitute.expect("the bucket was listed for its substitute");
+                let new_owner = if self.fleet.is_fit(owner) {
+                    self.fleet.add_demand(owner, candidate.cores);
+                    owner
+                } else if !self.fleet.is_home(owner) && !self.fleet.fitnesses.contains_key(&owner) {
+                    // The shard does not dial this owner again.
+                    substitute
+                } else {
+                    continue;
+                };
+                let bucket = self.get_bucket_mut(&candidate);
+                (bucket.owner, bucket.substitute, has_changes) = (new_owner, None, true);
+            }
+        }
+        if self.used_agents.iter().all(|agent| self.fleet.is_fit(*agent)) {
+            return has_changes;
+        }
+        let candidates = self.list_buckets(|bucket| {
+            let is_left_to_standby = bucket.has_standby && bucket.substitute.is_none();
+            !is_left_to_standby && !self.fleet.is_fit(bucket.get_agent())
+        });
+        let targets = self.fleet.list_targets(true);
+        let assign_agent = |bucket: &mut Bucket, agent| bucket.substitute = Some(agent);
+        self.distribute_buckets(candidates, targets, assign_agent) || has_changes
+    }
+
+    /// Lists the overloaded agents, and with `is_round` those that have been busier than another.
+    fn list_sources(&self, is_round: bool) -> BTreeMap<AgentIndex, Source> {
+        let targets = self.fleet.list_targets(false);
+        let lowest_level = targets.iter().map(|target| target.level).fold(f32::MAX, f32::min);
+        let min_level = lowest_level + compute_level_gap(compute_mean_level(&targets));
+        let estimates = self.fleet.estimates.iter();
+        estimates
+            .filter(|(agent, _)| self.fleet.is_fit(**agent) && self.used_agents.contains(agent))
+            .filter_map(|(agent, estimate)| {
+                let is_urgent = estimate.is_overloaded();
+                let level = match is_urgent {
+                    true => estimate.get_recent_level().max(1.0) + estimate.get_queue_level(),
+                    false => estimate.get_recent_level().min(estimate.get_settled_level()),
+                };
+                (is_urgent || (is_round && level > min_level.max(MIN_EXPENSIVE_SOURCE_LEVEL)))
+                    .then_some((*agent, Source { level, is_urgent, candidates: Vec::new() }))
+            })
+            .collect()
+    }
+
+    /// Moves enough from each busy agent to bring it to the mean level. Returns whether a bucket moved.
+    pub(super) fn relieve_agents(&mut self, now: MonotonicTime, is_round: bool) -> bool {
+        let mut sources = self.list_sources(is_round);
+        if sources.is_empty() {
+            return false;
+        }
+        for (index, application) in self.applications.iter().enumerate() {
+            if application.table.as_ref().is_none_or(|table| table.demand.is_idle()) {
+                continue;
+            }
+            let is_source = |agent: &&AgentIndex| {
+                application.is_expensive()
+                    || self.fleet.estimates[agent].get_settled_level() > MIN_CHEAP_SOURCE_LEVEL
+            };
+            let agents: Vec<_> = sources.keys().filter(is_source).copied().collect();
+            let is_included = |bucket: &Bucket| agents.contains(&bucket.get_agent());
+            for (bucket, candidate) in application.list_candidates(index, is_included) {
+                let source = sources.get_mut(&bucket.get_agent()).expect("`agents` are sources");
+                source.candidates.extend((candidate.cores > 0.0).then_some(candidate));
+            }
+        }
+        let mut sources = Vec::from_iter(sources);
+        sources.sort_by(|(_, first), (_, second)| second.level.total_cmp(&first.level));
+        let results =
+            sources.into_iter().map(|(agent, source)| self.relieve_agent(now, agent, source));
+        results.fold(false, |has_moves, has_moved| has_moves | has_moved)
+    }
+
+    fn relieve_agent(&mut self, now: MonotonicTime, agent: AgentIndex, source: Source) -> bool {
+        let Source { level, is_urgent, mut candidates } = source;
+        let estimate = self.fleet.estimates.get_mut(&agent).expect("a source has an estimate");
+        let capacity_cores = estimate.get_capacity_cores();
+        let own_cores: f32 = candidates.iter().map(|candidate| candidate.cores).sum();
+        let leader_count = (estimate.get_recent_level() * capacity_cores / own_cores)
+            .min(estimate.get_shard_count())
+            .max(1.0);
+        if is_urgent {
+            estimate.record_relief(now);
+        }
+        let mut targets = self.fleet.list_targets(is_urgent);
+        let mean_level = compute_mean_level(&targets);
+        let gap = compute_level_gap(mean_level);
+        // A further agent costs a connection, so the shard must be busy and the agent clearly less so.
+        let max_borrowed_level =
+            mean_level - MIN_BORROWED_ROOM * if mean_level > MAX_TARGET_LEVEL { 1.0 } else { 2.0 };
+        targets.retain(|target| {
+            let is_member =
+                self.used_agents.contains(&target.agent) || self.fleet.is_home(target.agent);
+            target.agent != agent && (is_member || target.level < max_borrowed_level)
+        });
+        // The agent's other leaders move the same fraction of their buckets.
+        let mut remaining_cores = own_cores * (level - mean_level) / level;
+        candidates.retain(|candidate| candidate.cores * PAYBACK_S > candidate.move_s);
+        let get_gain = |candidate: &Candidate| candidate.cores / candidate.move_s;
+        candidates.sort_by(|first, second| get_gain(second).total_cmp(&get_gain(first)));
+
+        let mut moved_cores = 0.0;
+        let mut move_bucket = |planner: &mut Self, candidate: &Candidate| {
+            let source_level = level - moved_cores / capacity_cores;
+            let is_large = candidate.cores / capacity_cores > LARGE_LEVEL && is_urgent;
+            let is_dominant = candidate.cores / capacity_cores > DOMINANT_LEVEL;
+            let get_weight = |target: &Target| {
+                let new_level =
+                    target.level + (candidate.cores + candidate.move_cores) / target.capacity_cores;
+                let is_better = new_level < source_level - gap / 2.0
+                    && (new_level < MAX_TARGET_LEVEL || is_large)
+                    && (!is_dominant
+                        || target.capacity_cores > capacity_cores * DOMINANT_CAPACITY_FACTOR);
+                let room = (mean_level - target.level).max(0.0);
+                if is_better { room * target.capacity_cores } else { 0.0 }
+            };
+            let Some(target) = planner.random.draw_target(&mut targets, get_weight) else {
+                return 0.0;
+            };
+            target.add_demand(
+                &mut planner.fleet,
+                candidate.cores + candidate.move_cores,
+                leader_count,
+            );
+            planner.get_bucket_mut(candidate).set_agent(target.agent);
+            moved_cores += candidate.cores;
+            candidate.cores
+        };
+        let mut smallest_skipped: Option<&Candidate> = None;
+        for candidate in &candidates {
+            if candidate.cores <= remaining_cores {
+                remaining_cores -= move_bucket(self, candidate);
+            } else if smallest_skipped.is_none_or(|other| candidate.cores < other.cores) {
+                smallest_skipped = Some(candidate);
+            }
+        }
+        // Random rounding moves the right amount on average over the agent's leaders.
+        if let Some(candidate) = smallest_skipped
+            && self.random.draw_fraction() * candidate.cores < remaining_cores
+        {
+            move_bucket(self, candidate);
+        }
+        let other_cores =
+            (leader_count - 1.0) * moved_cores.min(own_cores * (level - mean_level) / level);
+        self.fleet.add_demand(agent, -(moved_cores + other_cores.max(0.0) / 2.0));
+        moved_cores > 0.0
+    }
+}
+
+fn compute_level_gap(mean_level: f32) -> f32 {
+    ((1.0 - mean_level) / 2.0).clamp(MIN_LEVEL_GAP, MAX_LEVEL_GAP)
+}
