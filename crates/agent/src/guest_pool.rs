@@ -44,7 +44,7 @@ pub enum Tier {
     Restore,
     /// Inputs within a gas allowance, queries, migrations and other restores.
     Short,
-    /// One input with the deployment's full gas limit.
+    /// One input with the deployment's full gas limit, or the restore of a large state.
     Long,
 }
 

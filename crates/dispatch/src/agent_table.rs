@@ -115,13 +115,13 @@ impl AgentTable {
         let find_agent = |agent: Option<NodeId>| self.find_link(|link| Some(link.node) == agent);
         let first = find_agent(owner);
         let status = first.map_or(Status::Down, |index| self.get_link(index).status);
-        if status.is_healthy() {
-            return first;
-        }
         if let Some(index) = find_agent(planned.and_then(|planned| planned.substitute))
             && self.get_link(index).status.is_healthy()
         {
             return Some(index);
+        }
+        if status.is_healthy() {
+            return first;
         }
         let successor = self.select_successor(workload, first);
         let is_better = successor.is_some_and(|index| self.get_link(index).status > status);

@@ -21,6 +21,8 @@ use crate::{
 const INSTANTIATION_NS: u64 = 100_000;
 /// A larger instance is created in a job, which is not one of the short restores.
 const MAX_SMALL_RESTORE_BYTES: usize = 2 << 20;
+/// A larger restore takes longer than a short job may, and would delay the inputs of other workloads.
+const MAX_SHORT_RESTORE_BYTES: usize = 16 << 20;
 /// That of a small state, which is mostly zeros.
 const TYPICAL_COMPRESSION_RATIO: usize = 64;
 /// The next inputs are read while fewer bytes than this precede them in the queue.
@@ -93,6 +95,7 @@ impl Slot {
         let is_small = size_bytes <= MAX_SMALL_RESTORE_BYTES;
         let tier = match is_small {
             true => (!is_new).then_some(Tier::Restore),
+            false if size_bytes > MAX_SHORT_RESTORE_BYTES => Some(Tier::Long),
             false => Some(Tier::Short),
         };
         let request = match tier.map(|tier| self.request_job(scope, tier, size_bytes)) {

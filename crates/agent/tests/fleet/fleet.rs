@@ -24,8 +24,11 @@ use super::traffic::{INPUT_OVERHEAD_US, KEY_COUNT, Random, Traffic};
 pub const SHARD_COUNT: usize = 24;
 const APP: AppId = AppId(0);
 const EXPENSIVE_INPUT_US: u32 = 40;
-const STATE_BYTES: u64 = 100_000;
-const RESTORE_US: f64 = 500.0;
+const MIN_RESTORE_US: f64 = 250.0;
+const RESTORED_BYTES_PER_US: f64 = 400.0;
+/// A longer restore runs at a low priority, and gets this much time beside each input.
+const MAX_SHORT_RESTORE_US: f64 = 20_000.0;
+const LONG_RESTORE_SLICE_US: f64 = 180.0;
 const JOB_QUANTUM_US: f64 = 10_000.0;
 const LOG_LATENCY_MS: u32 = 8;
 const HANDOVER_LATENCY_MS: u32 = 5;
@@ -61,7 +64,8 @@ pub struct Agent {
     /// The keys with waiting inputs. It also has keys that have left.
     run_queue: VecDeque<usize>,
     quantum_us: f64,
-    restore_queue: VecDeque<usize>,
+    /// The short restores and the long ones, each with its key and its remaining time.
+    restore_queues: [VecDeque<(usize, f64)>; 2],
     /// By shard.
     ports: BTreeMap<usize, Port>,
 }
@@ -112,6 +116,8 @@ impl Outcome {
 pub struct Fleet {
     pub agents: Vec<Agent>,
     pub traffic: Traffic,
+    /// By key.
+    pub state_bytes: Vec<f64>,
     /// Its inputs are in no outcome.
     pub ignored_key: Option<usize>,
     pub now_ms: u32,
@@ -130,6 +136,10 @@ fn to_node(agent: usize) -> NodeId {
 
 fn to_index(key: usize) -> WorkloadIndex {
     WorkloadIndex((key / SHARD_COUNT) as u32)
+}
+
+fn compute_restore_us(state_bytes: f64) -> f64 {
+    MIN_RESTORE_US + state_bytes / RESTORED_BYTES_PER_US
 }
 
 fn describe_node(node: NodeId) -> (NodeId, NodeInfo) {
@@ -161,6 +171,7 @@ impl Fleet {
         let mut fleet = Self {
             agents: Vec::new(),
             traffic: Traffic::new(seed, 1.0),
+            state_bytes: vec![100e3; KEY_COUNT],
             ignored_key: None,
             now_ms: 0,
             map,
@@ -190,7 +201,7 @@ impl Fleet {
                 credit_us: 0.0,
                 run_queue: VecDeque::new(),
                 quantum_us: 0.0,
-                restore_queue: VecDeque::new(),
+                restore_queues: Default::default(),
                 ports: BTreeMap::new(),
             });
         }
@@ -324,7 +335,7 @@ impl Fleet {
         if std::mem::replace(&mut self.workloads[key].plan_version, version) != version {
             let is_ready = |node: &NodeId| leader.fitnesses.contains(&(*node, Fitness::Ready));
             let planned = match leader.planner.find_owner(APP, to_index(key)) {
-                Some(planned) => [Some(planned.owner), planned.substitute],
+                Some(planned) => [planned.substitute, Some(planned.owner)],
                 None => [leader.planner.get_home_agents().default, None],
             };
             let successors = leader.fitnesses.iter().map(|(node, _)| *node);
@@ -341,7 +352,9 @@ impl Fleet {
                 self.set_owner(key, agent, true);
             } else if next_owner != Some(agent) {
                 self.workloads[key].next_owner = Some(agent);
-                self.agents[agent].restore_queue.push_back(key);
+                let restore_us = compute_restore_us(self.state_bytes[key]);
+                self.agents[agent].restore_queues[usize::from(restore_us > MAX_SHORT_RESTORE_US)]
+                    .push_back((key, restore_us + self.traffic.input_us[key]));
             }
         }
         self.queue_workload(key);
@@ -369,9 +382,16 @@ impl Fleet {
         agent.credit_us += 1e3;
         while agent.credit_us > 0.0 {
             let mut work_us = 0.0;
-            if let Some(key) = agent.restore_queue.pop_front() {
-                work_us += RESTORE_US + self.traffic.input_us[key];
-                self.handovers.push_back((self.now_ms + HANDOVER_LATENCY_MS, key, index));
+            for (queue, slice_us) in
+                agent.restore_queues.iter_mut().zip([1e3, LONG_RESTORE_SLICE_US])
+            {
+                let Some((_, remaining_us)) = queue.front_mut() else { continue };
+                work_us += remaining_us.min(slice_us);
+                *remaining_us -= slice_us;
+                if let Some((key, _)) = queue.pop_front_if(|(_, remaining_us)| *remaining_us <= 0.0)
+                {
+                    self.handovers.push_back((self.now_ms + HANDOVER_LATENCY_MS, key, index));
+                }
             }
             while agent
                 .run_queue
@@ -381,8 +401,10 @@ impl Fleet {
             if let Some(&key) = agent.run_queue.front() {
                 let (workload, input_us) = (&mut self.workloads[key], self.traffic.input_us[key]);
                 let arrival_ms = workload.inputs.pop_front().expect("a queued key has an input");
-                let restore_count = u8::from(std::mem::take(&mut workload.needs_restore));
-                work_us += input_us + INPUT_OVERHEAD_US + RESTORE_US * f64::from(restore_count);
+                work_us += input_us + INPUT_OVERHEAD_US;
+                if std::mem::take(&mut workload.needs_restore) {
+                    work_us += compute_restore_us(self.state_bytes[key]);
+                }
                 if Some(key) != self.ignored_key {
                     let outcome = &mut self.outcomes[arrival_ms as usize / 1000];
                     let latency_ms = self.now_ms - arrival_ms + LOG_LATENCY_MS;
@@ -448,7 +470,7 @@ impl Fleet {
                     workload: to_index(key),
                     app: APP,
                     usage,
-                    memory_bytes: STATE_BYTES,
+                    memory_bytes: self.state_bytes[key] as u64,
                     oldest_input_age_us: 0,
                 };
                 let usage = ShardUsage {

@@ -9,7 +9,7 @@ use std::ops::Range;
 
 use self::{
     fleet::{AgentState, Fleet, Outcome, SHARD_COUNT},
-    traffic::KEY_COUNT,
+    traffic::{KEY_COUNT, Random},
 };
 
 /// The seconds before each event.
@@ -25,9 +25,12 @@ fn create_fleet(utilization: f64) -> Fleet {
     Fleet::new(read_variable("TAILFOLD_FLEET_AGENTS", 24), utilization, seed)
 }
 
-/// Raises the load to `utilization` during the warm-up.
 fn start_fleet(utilization: f64) -> Fleet {
-    let mut fleet = create_fleet(utilization);
+    warm_up(create_fleet(utilization))
+}
+
+/// Raises the load gradually.
+fn warm_up(mut fleet: Fleet) -> Fleet {
     for rate_factor in [0.25, 0.5, 0.75, 1.0, 1.0, 1.0] {
         fleet.traffic.rate_factor = rate_factor;
         fleet.run_for(WARMUP_S as u32 * 1000 / 6);
@@ -52,8 +55,7 @@ fn check_outcome(fleet: &mut Fleet, seconds: Range<usize>, min_on_time_share: f6
     outcome
 }
 
-fn run_shifting_load(utilization: f64) {
-    let mut fleet = start_fleet(utilization);
+fn run_shifting_load(mut fleet: Fleet) {
     for _ in 0..3 {
         fleet.traffic.shuffle_keys();
         fleet.run_for(10_000);
@@ -63,12 +65,21 @@ fn run_shifting_load(utilization: f64) {
 
 #[test]
 fn follows_shifting_keys_at_70_percent() {
-    run_shifting_load(0.7);
+    run_shifting_load(start_fleet(0.7));
 }
 
 #[test]
 fn follows_shifting_keys_at_80_percent() {
-    run_shifting_load(0.8);
+    run_shifting_load(start_fleet(0.8));
+}
+
+#[test]
+fn follows_shifting_keys_with_states_of_up_to_200_megabytes() {
+    let mut fleet = create_fleet(0.7);
+    let mut random = Random(0);
+    // A Pareto distribution with a mean of 4.5 MB.
+    fleet.state_bytes.fill_with(|| 100e3 / random.draw_value(0.0224..1.0).powi(2));
+    run_shifting_load(warm_up(fleet));
 }
 
 #[test]

@@ -30,6 +30,8 @@ pub(super) struct AgentEstimate {
     unreported_level: f32,
     /// When this leader last took work from the agent.
     relieved_at: Option<MonotonicTime>,
+    /// When the agent is expected to have restored what this leader has moved to it.
+    pub restored_at: MonotonicTime,
 }
 
 impl AgentEstimate {
@@ -41,6 +43,7 @@ impl AgentEstimate {
             settled_level: load.utilization_permille as f32 / 1e3,
             unreported_level: 0.0,
             relieved_at: None,
+            restored_at: now,
         }
     }
 
@@ -58,6 +61,11 @@ impl AgentEstimate {
         let level = cores / self.get_capacity_cores();
         self.unreported_level += level;
         self.settled_level = (self.settled_level + level).max(0.0);
+    }
+
+    /// Expects restores that take `duration_s` at the agent's pace.
+    pub fn add_restore(&mut self, now: MonotonicTime, duration_s: f32) {
+        self.restored_at = self.restored_at.max(now) + Duration::from_secs_f32(duration_s);
     }
 
     pub fn record_relief(&mut self, now: MonotonicTime) {

@@ -25,12 +25,14 @@ const BUCKETS_PER_WORKLOAD: u64 = 4;
 #[derive(Clone, Copy, Default)]
 pub(super) struct Bucket {
     pub owner: AgentIndex,
-    /// Runs the bucket while `owner` is unfit, and is `None` otherwise.
+    /// Runs the bucket while `owner` is unfit, and until the bucket has returned.
     pub substitute: Option<AgentIndex>,
     /// Whether a workload has a standby, which is then its best substitute.
     pub has_standby: bool,
     /// The size of the last workload that was reported, or 0.
     pub workload_bytes: u32,
+    /// When its last move is expected to have ended.
+    pub moved_at: MonotonicTime,
 }
 
 impl Bucket {
@@ -40,6 +42,7 @@ impl Bucket {
 
     pub fn set_agent(&mut self, agent: AgentIndex) {
         *self.substitute.as_mut().unwrap_or(&mut self.owner) = agent;
+        self.substitute.take_if(|substitute| *substitute == self.owner);
     }
 }
 

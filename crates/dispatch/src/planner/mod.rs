@@ -68,7 +68,7 @@ pub struct PlanSummary {
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct WorkloadOwner {
     pub owner: NodeId,
-    /// For the time in which `owner` is unfit.
+    /// Precedes `owner`, which is or was unfit.
     pub substitute: Option<NodeId>,
 }
 
@@ -297,7 +297,8 @@ impl Planner {
             fleet.estimates.remove(agent);
             fleet.utilizations.remove(agent);
         }
-        let has_new_fitness = std::mem::replace(&mut fleet.fitnesses, fitnesses) != fleet.fitnesses;
+        let previous_fitnesses = std::mem::replace(&mut fleet.fitnesses, fitnesses);
+        let has_new_fitness = previous_fitnesses != fleet.fitnesses;
         let is_round = self.next_round_at <= now;
         if is_round {
             self.next_round_at = now.get_next_multiple(PLANNING_INTERVAL);
@@ -308,8 +309,9 @@ impl Planner {
         if has_changes {
             self.update_used_agents();
         }
-        let has_substitutions =
-            (has_changes || has_new_fitness || is_round) && self.replace_unfit_agents();
+        let has_substitutions = (has_changes || has_new_fitness || is_round)
+            && (self.end_substitutions(now, &previous_fitnesses, is_round)
+                | self.replace_unfit_agents());
         let has_load_moves = self.relieve_agents(now, is_round);
         if (is_round && self.return_borrowed_agent(now)) || has_substitutions || has_load_moves {
             self.update_used_agents();

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use tailfold_protocol::{MonotonicTime, agent::LOAD_SMOOTHING_TIME};
 
-use super::{AgentIndex, Application, Fitness, Fleet, Planner, buckets::Bucket};
+use super::{AgentIndex, Application, Fitness, Fleet, PLANNING_INTERVAL, Planner, buckets::Bucket};
 
 /// Below these levels an agent's queue is short, and a move gains nothing. A move of a cheap application
 /// also costs frames.
@@ -17,6 +17,11 @@ const MAX_LEVEL_GAP: f32 = 0.2;
 const PAYBACK_S: f32 = 10.0;
 const WORKLOAD_MOVE_S: f32 = 0.001;
 const MOVED_BYTES_PER_S: f32 = 200e6;
+/// A longer restore runs at a low priority, so it takes little from the new agent's inputs. It gets about
+/// [`RESTORE_CPU_SHARE`], and the agent receives no second one meanwhile.
+const LONG_MOVE_S: f32 = 0.04;
+const MAX_MOVE_CORES: f32 = 0.1;
+const RESTORE_CPU_SHARE: f32 = 0.3;
 /// A bucket above this level would overload another agent as well, so its neighbors move instead. It
 /// leaves only for an agent with this many times the capacity.
 const DOMINANT_LEVEL: f32 = 0.7;
@@ -70,6 +75,7 @@ pub(super) struct Target {
     pub capacity_cores: f32,
     pub level: f32,
     shard_count: f32,
+    restored_at: MonotonicTime,
 }
 
 impl Target {
@@ -89,8 +95,15 @@ struct Candidate {
     bucket_index: usize,
     cores: f32,
     move_s: f32,
-    /// What the move adds to the new agent at first. A workload moves at its next input.
+    /// That a workload has an input within [`PAYBACK_S`]. It moves at its next one.
+    move_probability: f32,
+    /// What the move adds to the new agent at first.
     move_cores: f32,
+}
+
+fn sort_by_gain(candidates: &mut [Candidate]) {
+    let get_gain = |candidate: &Candidate| candidate.cores / candidate.move_s;
+    candidates.sort_by(|first, second| get_gain(second).total_cmp(&get_gain(first)));
 }
 
 pub(super) fn compute_mean_level(targets: &[Target]) -> f32 {
@@ -102,6 +115,28 @@ pub(super) fn compute_mean_level(targets: &[Target]) -> f32 {
 impl Fleet {
     fn add_demand(&mut self, agent: AgentIndex, cores: f32) {
         self.estimates.get_mut(&agent).into_iter().for_each(|estimate| estimate.add_demand(cores));
+    }
+
+    /// Returns whether `owner` can take `candidate` back now, and if so expects its demand and its restore.
+    fn admit_return(
+        &mut self,
+        now: MonotonicTime,
+        owner: AgentIndex,
+        candidate: &Candidate,
+    ) -> bool {
+        let is_ready = self.fitnesses.get(&owner) == Some(&Fitness::Ready);
+        let Some(estimate) = self.estimates.get_mut(&owner) else { return is_ready };
+        let is_admitted = is_ready
+            && estimate.restored_at < now + PLANNING_INTERVAL
+            && estimate.get_recent_level() < MAX_TARGET_LEVEL;
+        if is_admitted {
+            estimate.add_demand(candidate.cores);
+            // The agent's other leaders return their buckets at the same time.
+            let restore_s =
+                candidate.move_s * candidate.move_probability * estimate.get_shard_count();
+            estimate.add_restore(now, restore_s / RESTORE_CPU_SHARE);
+        }
+        is_admitted
     }
 
     /// Lists the ready agents with free memory. Without `is_urgent`, only lasting room counts.
@@ -117,6 +152,7 @@ impl Fleet {
                     capacity_cores: estimate.get_capacity_cores(),
                     level: estimate.get_recent_level().max(min_level) + estimate.get_queue_level(),
                     shard_count: estimate.get_shard_count(),
+                    restored_at: estimate.restored_at,
                 }
             })
             .collect()
@@ -143,10 +179,22 @@ impl Application {
                     (WORKLOAD_MOVE_S + size_bytes / MOVED_BYTES_PER_S) * table.workloads_per_bucket;
                 let rate = table.demand.estimate_rate(index);
                 let cores = rate * table.demand.estimate_input_s(index, input_ns);
-                let move_rate = (rate / table.workloads_per_bucket)
-                    .min(1.0 / LOAD_SMOOTHING_TIME.as_secs_f32());
-                let move_cores = move_s * move_rate;
-                (bucket, Candidate { app_index, bucket_index: index, cores, move_s, move_cores })
+                let workload_rate = rate / table.workloads_per_bucket;
+                let move_probability = (workload_rate * PAYBACK_S).min(1.0);
+                let move_rate = workload_rate.min(1.0 / LOAD_SMOOTHING_TIME.as_secs_f32());
+                let move_cores = (move_s * move_rate).min(MAX_MOVE_CORES);
+                let bucket_index = index;
+                (
+                    bucket,
+                    Candidate {
+                        app_index,
+                        bucket_index,
+                        cores,
+                        move_s,
+                        move_probability,
+                        move_cores,
+                    },
+                )
             },
         )
     }
@@ -208,37 +256,56 @@ impl Planner {
         self.distribute_buckets(candidates, targets, Bucket::set_agent)
     }
 
-    /// Gives the buckets of unfit agents substitutes, and returns them to owners that are fit again.
-    /// Returns whether a table has changed.
-    pub(super) fn replace_unfit_agents(&mut self) -> bool {
-        let mut has_changes = false;
-        if self.has_substitutes {
-            for candidate in self.list_buckets(|bucket| bucket.substitute.is_some()) {
-                let Bucket { owner, substitute, .. } = *self.get_bucket_mut(&candidate);
-                let substitute = substitute.expect("the bucket was listed for its substitute");
-                let new_owner = if self.fleet.is_fit(owner) {
-                    self.fleet.add_demand(owner, candidate.cores);
-                    owner
-                } else if !self.fleet.is_home(owner) && !self.fleet.fitnesses.contains_key(&owner) {
-                    // The shard does not dial this owner again.
-                    substitute
-                } else {
-                    continue;
-                };
-                let bucket = self.get_bucket_mut(&candidate);
-                (bucket.owner, bucket.substitute, has_changes) = (new_owner, None, true);
-            }
+    /// Returns buckets to owners that are fit again. An owner that was only suspected has its instances.
+    /// Any other restores them at its pace, the most demand for the cost first. Returns whether any moved.
+    pub(super) fn end_substitutions(
+        &mut self,
+        now: MonotonicTime,
+        previous_fitnesses: &BTreeMap<AgentIndex, Fitness>,
+        is_round: bool,
+    ) -> bool {
+        if !self.has_substitutes {
+            return false;
         }
+        let mut candidates = self.list_buckets(|bucket| bucket.substitute.is_some());
+        sort_by_gain(&mut candidates);
+        let mut has_changes = false;
+        for candidate in candidates {
+            let (bucket, fleet) = (*self.get_bucket_mut(&candidate), &mut self.fleet);
+            let owner = bucket.owner;
+            let new_owner = if !fleet.is_home(owner) && !fleet.fitnesses.contains_key(&owner) {
+                // The shard does not dial this owner again.
+                bucket.get_agent()
+            } else if fleet.is_fit(owner)
+                && previous_fitnesses.get(&owner) == Some(&Fitness::Suspected)
+            {
+                fleet.add_demand(owner, candidate.cores);
+                owner
+            } else if is_round && fleet.admit_return(now, owner, &candidate) {
+                owner
+            } else {
+                continue;
+            };
+            let bucket = self.get_bucket_mut(&candidate);
+            (bucket.owner, bucket.substitute, has_changes) = (new_owner, None, true);
+        }
+        has_changes
+    }
+
+    /// Gives the buckets of unfit agents substitutes. Returns whether it found any.
+    pub(super) fn replace_unfit_agents(&mut self) -> bool {
         if self.used_agents.iter().all(|agent| self.fleet.is_fit(*agent)) {
-            return has_changes;
+            return false;
         }
         let candidates = self.list_buckets(|bucket| {
             let is_left_to_standby = bucket.has_standby && bucket.substitute.is_none();
             !is_left_to_standby && !self.fleet.is_fit(bucket.get_agent())
         });
         let targets = self.fleet.list_targets(true);
-        let assign_agent = |bucket: &mut Bucket, agent| bucket.substitute = Some(agent);
-        self.distribute_buckets(candidates, targets, assign_agent) || has_changes
+        let assign_agent = |bucket: &mut Bucket, agent| {
+            bucket.substitute = Some(agent).filter(|agent| *agent != bucket.owner)
+        };
+        self.distribute_buckets(candidates, targets, assign_agent)
     }
 
     /// Lists the overloaded agents, and with `is_round` those that have been busier than another.
@@ -276,7 +343,8 @@ impl Planner {
                     || self.fleet.estimates[agent].get_settled_level() > MIN_CHEAP_SOURCE_LEVEL
             };
             let agents: Vec<_> = sources.keys().filter(is_source).copied().collect();
-            let is_included = |bucket: &Bucket| agents.contains(&bucket.get_agent());
+            let is_included =
+                |bucket: &Bucket| agents.contains(&bucket.get_agent()) && bucket.moved_at <= now;
             for (bucket, candidate) in application.list_candidates(index, is_included) {
                 let source = sources.get_mut(&bucket.get_agent()).expect("`agents` are sources");
                 source.candidates.extend((candidate.cores > 0.0).then_some(candidate));
@@ -314,8 +382,7 @@ impl Planner {
         // The agent's other leaders move the same fraction of their buckets.
         let mut remaining_cores = own_cores * (level - mean_level) / level;
         candidates.retain(|candidate| candidate.cores * PAYBACK_S > candidate.move_s);
-        let get_gain = |candidate: &Candidate| candidate.cores / candidate.move_s;
-        candidates.sort_by(|first, second| get_gain(second).total_cmp(&get_gain(first)));
+        sort_by_gain(&mut candidates);
 
         let mut moved_cores = 0.0;
         let mut move_bucket = |planner: &mut Self, candidate: &Candidate| {
@@ -327,6 +394,7 @@ impl Planner {
                     target.level + (candidate.cores + candidate.move_cores) / target.capacity_cores;
                 let is_better = new_level < source_level - gap / 2.0
                     && (new_level < MAX_TARGET_LEVEL || is_large)
+                    && (candidate.move_s < LONG_MOVE_S || target.restored_at <= now)
                     && (!is_dominant
                         || target.capacity_cores > capacity_cores * DOMINANT_CAPACITY_FACTOR);
                 let room = (mean_level - target.level).max(0.0);
@@ -340,6 +408,13 @@ impl Planner {
                 candidate.cores + candidate.move_cores,
                 leader_count,
             );
+            if candidate.move_s >= LONG_MOVE_S {
+                let estimate = planner.fleet.estimates.get_mut(&target.agent);
+                let estimate = estimate.expect("a target has an estimate");
+                estimate.add_restore(now, candidate.move_s / RESTORE_CPU_SHARE);
+                target.restored_at = estimate.restored_at;
+                planner.get_bucket_mut(candidate).moved_at = target.restored_at;
+            }
             planner.get_bucket_mut(candidate).set_agent(target.agent);
             moved_cores += candidate.cores;
             candidate.cores
