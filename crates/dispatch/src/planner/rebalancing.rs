@@ -421,7 +421,9 @@ impl Planner {
         };
         let mut smallest_skipped: Option<&Candidate> = None;
         for candidate in &candidates {
-            if candidate.cores <= remaining_cores {
+            if candidate.cores <= remaining_cores
+                || candidate.cores / capacity_cores > DOMINANT_LEVEL
+            {
                 remaining_cores -= move_bucket(self, candidate);
             } else if smallest_skipped.is_none_or(|other| candidate.cores < other.cores) {
                 smallest_skipped = Some(candidate);
