@@ -2,7 +2,7 @@
 """Combines the JSON reports of `tailfold bench --part`, and prints the result of the whole load.
 
 Counts and shares are exact. A percentile is that of the worst part, and the resources are those
-that part 0 measured. Exits with 1 if a part is missing or had a violation.
+that part 0 measured. Exits with 1 if a part is missing, is incomplete or had a violation.
 """
 
 import argparse
@@ -37,6 +37,7 @@ def merge_reports(reports: list[Report]) -> Report:
     return {
         "on_time_share": compute_on_time_share([second for part in timelines for second in part]),
         **{name: sum(report[name] for report in reports) for name in summed_fields},
+        "is_complete": all(report["is_complete"] for report in reports),
         "latency_ms": {
             name: max(report["latency_ms"][name] for report in reports)
             for name in reports[0]["latency_ms"]
@@ -61,7 +62,7 @@ def main() -> None:
         sys.exit(f"expected each part of one seed once, but the reports have {parts}")
     merged = merge_reports(reports)
     print(json.dumps(merged))
-    sys.exit(1 if merged["violation_count"] else 0)
+    sys.exit(1 if merged["violation_count"] or not merged["is_complete"] else 0)
 
 
 if __name__ == "__main__":

@@ -19,8 +19,12 @@ impl RunClock {
         to_us(self.origin.elapsed())
     }
 
+    pub fn to_instant(&self, time_us: u64) -> tokio::time::Instant {
+        (self.origin + Duration::from_micros(time_us)).into()
+    }
+
     pub async fn sleep_until(&self, time_us: u64) {
-        tokio::time::sleep_until((self.origin + Duration::from_micros(time_us)).into()).await;
+        tokio::time::sleep_until(self.to_instant(time_us)).await;
     }
 }
 

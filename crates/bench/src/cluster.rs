@@ -13,6 +13,7 @@ use std::{
 
 use anyhow::{Context, bail, ensure};
 use parking_lot::Mutex;
+use rustix::process::{Pid, PidfdFlags, pidfd_open};
 use tailfold_client::{Client, ClientConfig};
 use tailfold_cluster::{LocalCluster, LocalOptions, Signal};
 use tailfold_protocol::{
@@ -21,7 +22,10 @@ use tailfold_protocol::{
 };
 use tailfold_runtime::{Runtime, RuntimeConfig};
 use tempfile::TempDir;
-use tokio::task::block_in_place;
+use tokio::{
+    io::{Interest, unix::AsyncFd},
+    task::block_in_place,
+};
 
 use crate::{
     cores::CoreList,
@@ -34,6 +38,7 @@ use crate::{
 
 /// How long the load retries a request. It outlasts any outage that a run should survive.
 pub const CLIENT_TIMEOUT: Duration = Duration::from_secs(300);
+const STOP_TIMEOUT: Duration = Duration::from_secs(8);
 const LOG_TAIL_LINES: usize = 15;
 
 /// What a client needs to reach a cluster.
@@ -356,6 +361,20 @@ impl ManagedCluster {
     /// Stops `node` with SIGTERM and starts it again.
     pub fn restart_node(&self, node: NodeId) -> anyhow::Result<()> {
         self.stop_node(node)?;
+        self.start_nodes(&[node])
+    }
+
+    /// Like [`Self::restart_node`], but lets the caller's other futures run while the node stops.
+    pub async fn restart_node_concurrently(&self, node: NodeId) -> anyhow::Result<()> {
+        let process = self.list_pids().into_iter().find(|(other, _)| *other == node);
+        let pid = process.and_then(|(_, pid)| Pid::from_raw(pid as i32));
+        let descriptor = pidfd_open(pid.context("the node is not running")?, PidfdFlags::empty())?;
+        let exit = AsyncFd::with_interest(descriptor, Interest::READABLE)?;
+        self.expect_exit(node);
+        self.signal_nodes(&[node], Signal::TERM)?;
+        // A node that has not exited by then is killed by its next start.
+        drop(tokio::time::timeout(STOP_TIMEOUT, exit.readable()).await);
+        self.expected_exits.lock().remove(&node);
         self.start_nodes(&[node])
     }
 

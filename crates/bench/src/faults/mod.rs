@@ -254,11 +254,12 @@ impl FaultPlan {
     }
 
     /// Injects the fault, ends it after `duration` if it has an end, and returns its description.
+    /// A rolling restart that is still running at `load_end` is abandoned.
     pub async fn inject(
         &self,
         cluster: &ManagedCluster,
         client: &Client,
-        duration: Duration,
+        (duration, load_end): (Duration, Instant),
         report_step: &dyn Fn(&str),
     ) -> anyhow::Result<String> {
         let names = match self.targets.as_slice() {
@@ -319,8 +320,9 @@ impl FaultPlan {
                 cluster.throttle.set_speed(node, speed);
             }
             Action::RestartInTurn => {
-                let restart_node = |node| cluster.restart_node(node);
-                upgrade::restart_in_turn(client, &self.targets, duration, restart_node).await?
+                let restart_node = async |node| cluster.restart_node_concurrently(node).await;
+                upgrade::restart_in_turn(client, &self.targets, (duration, load_end), restart_node)
+                    .await?
             }
             Action::Freeze => {
                 cluster.freeze_nodes(&self.targets, duration).await?;

@@ -5,7 +5,7 @@ use std::time::Duration;
 use anyhow::{Context, ensure};
 use tailfold_client::Client;
 use tailfold_protocol::{NodeId, Role, cluster::ClusterMap, version::FormatVersion};
-use tokio::time::{Instant, sleep, sleep_until, timeout};
+use tokio::time::{Instant, sleep, sleep_until, timeout, timeout_at};
 
 use crate::cluster::ManagedCluster;
 
@@ -23,20 +23,26 @@ pub(super) fn plan_upgrade_order(map: &ClusterMap) -> Vec<NodeId> {
 }
 
 /// Calls `restart_node` for `nodes` in order, evenly spread over `duration`. A log node rejoins before
-/// the next restart.
+/// the next restart. Nothing is restarted or awaited after `end`.
 pub(super) async fn restart_in_turn(
     client: &Client,
     nodes: &[NodeId],
-    duration: Duration,
-    restart_node: impl Fn(NodeId) -> anyhow::Result<()>,
+    (duration, end): (Duration, Instant),
+    restart_node: impl AsyncFn(NodeId) -> anyhow::Result<()>,
 ) -> anyhow::Result<()> {
     let start = Instant::now();
     for (index, &node) in (0..).zip(nodes) {
         sleep_until(start + duration * index / nodes.len() as u32).await;
-        restart_node(node)?;
-        while node.role == Role::Log && !has_rejoined(client, node).await {
-            sleep(POLL_INTERVAL).await;
+        if Instant::now() >= end {
+            break;
         }
+        restart_node(node).await?;
+        let rejoin = async {
+            while node.role == Role::Log && !has_rejoined(client, node).await {
+                sleep(POLL_INTERVAL).await;
+            }
+        };
+        _ = timeout_at(end, rejoin).await;
     }
     Ok(())
 }
@@ -51,14 +57,20 @@ pub(super) async fn upgrade_nodes(
     report_step: &dyn Fn(&str),
 ) -> anyhow::Result<()> {
     let is_active = || client.get_cluster_map().active_version == FormatVersion::LATEST;
-    let upgrade_node = |node| {
+    let end = Instant::now() + duration;
+    let upgrade_node = async |node| {
         ensure!(!is_active(), "the version was activated before the upgrade of {node}");
         report_step(&format!("upgrade {node}"));
         cluster.replace_binary(node, None)
     };
     let upgrade = async {
-        restart_in_turn(client, nodes, duration.mul_f64(1.0 - ACTIVATION_SHARE), upgrade_node)
-            .await?;
+        restart_in_turn(
+            client,
+            nodes,
+            (duration.mul_f64(1.0 - ACTIVATION_SHARE), end),
+            upgrade_node,
+        )
+        .await?;
         report_step("wait for the activation");
         while !is_active() {
             sleep(POLL_INTERVAL).await;

@@ -30,7 +30,7 @@ impl Run<'_> {
         profile: &RateProfile,
     ) -> anyhow::Result<Option<DisturbanceRecord>> {
         let LoadOptions { fault, neighbor, neighbor_scale, fault_duration, .. } = *self.options;
-        let start_us = profile.burst_us.start;
+        let (start_us, load_end_us) = (profile.burst_us.start, profile.interval_us.end);
         let (description, end_us) =
             match (fault, neighbor.and_then(|load| load.to_possible_value())) {
                 (Fault::None, Some(load)) => (
@@ -41,8 +41,10 @@ impl Run<'_> {
                     format!("a burst of {} times the rate", profile.burst_factor),
                     profile.burst_us.end,
                 ),
-                (Fault::AllEvents, _) => return self.inject_events(start_us).await.map(Some),
-                _ => return self.inject_fault(fault, start_us).await.map(Some),
+                (Fault::AllEvents, _) => {
+                    return self.inject_events(start_us, load_end_us).await.map(Some);
+                }
+                _ => return self.inject_fault(fault, start_us, load_end_us).await.map(Some),
             };
         Ok((start_us < end_us).then(|| DisturbanceRecord {
             recovery_from_us: end_us,
@@ -65,14 +67,22 @@ impl Run<'_> {
         }
     }
 
-    async fn inject_events(&self, start_us: u64) -> anyhow::Result<DisturbanceRecord> {
+    /// Omits the events that an earlier one has delayed past `load_end_us`.
+    async fn inject_events(
+        &self,
+        start_us: u64,
+        load_end_us: u64,
+    ) -> anyhow::Result<DisturbanceRecord> {
         let clock = &self.readers.clock;
         let slot_us = to_us(self.options.fault_duration * EVENT_SLOT_FACTOR);
         let mut events = Vec::new();
         for (index, fault) in (0..).zip(EVENTS) {
+            if clock.read_us() >= load_end_us {
+                break;
+            }
             let mut slot_start_us = start_us + index * slot_us;
             let description = if self.cluster.is_some() || !fault.needs_processes() {
-                let record = self.inject_fault(fault, slot_start_us).await?;
+                let record = self.inject_fault(fault, slot_start_us, load_end_us).await?;
                 slot_start_us = record.interval_us.start;
                 record.description
             } else {
@@ -84,12 +94,17 @@ impl Run<'_> {
             };
             events.push((description, slot_start_us..slot_start_us + slot_us));
         }
-        let description = format!("{} events", events.len());
+        let description = format!("{} of {} events", events.len(), EVENTS.len());
         let record = self.describe_disturbance(description, start_us..clock.read_us());
         Ok(DisturbanceRecord { events, ..record })
     }
 
-    async fn inject_fault(&self, fault: Fault, start_us: u64) -> anyhow::Result<DisturbanceRecord> {
+    async fn inject_fault(
+        &self,
+        fault: Fault,
+        start_us: u64,
+        load_end_us: u64,
+    ) -> anyhow::Result<DisturbanceRecord> {
         let Readers { client, apps, verifier, clock } = &self.readers;
         let report_step = |step: &str| (self.report_progress)(Progress::Fault(step));
         if fault == Fault::Deploy {
@@ -120,8 +135,14 @@ impl Run<'_> {
 
         clock.sleep_until(start_us).await;
         let start_us = clock.read_us();
-        let description =
-            plan.inject(cluster, client, self.options.fault_duration, &report_step).await?;
+        let description = plan
+            .inject(
+                cluster,
+                client,
+                (self.options.fault_duration, clock.to_instant(load_end_us)),
+                &report_step,
+            )
+            .await?;
         Ok(DisturbanceRecord {
             normal_until_us,
             affected_workload_count,

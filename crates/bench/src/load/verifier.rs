@@ -177,16 +177,19 @@ impl Verifier {
         self.merge_findings(&mut findings);
     }
 
-    /// Reports each workload with missing or excess outputs.
-    pub fn check_end(&self, now_us: u64) {
-        let mut findings = Findings::default();
-        for checker in &self.checkers {
-            let mut checker = checker.lock();
-            if let Some(start_us) = checker.get_stall_start_us() {
+    pub fn record_open_stalls(&self, now_us: u64) {
+        for checker in &self.checkers[..self.list_timed_workloads().len()] {
+            let start_us = checker.lock().get_stall_start_us();
+            if let Some(start_us) = start_us {
                 self.totals.lock().statistics.record_open_stall(start_us, now_us);
             }
-            checker.check_end(&mut findings);
         }
+    }
+
+    /// Reports each workload with missing or excess outputs.
+    pub fn check_end(&self) {
+        let mut findings = Findings::default();
+        self.checkers.iter().for_each(|checker| checker.lock().check_end(&mut findings));
         self.merge_findings(&mut findings);
     }
 }

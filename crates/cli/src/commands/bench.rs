@@ -59,5 +59,6 @@ pub async fn run_command(arguments: Arguments) -> anyhow::Result<()> {
     spinner.finish_and_clear();
     arguments.output.print_result(&report, ToString::to_string)?;
     ensure!(report.violations.count == 0, "the run had {}", report.violations);
+    ensure!(report.is_complete, "--end-timeout passed before every output and state was checked");
     Ok(())
 }

@@ -19,10 +19,23 @@ async fn scorers_keep_their_states_through_all_events() -> anyhow::Result<()> {
     println!("{report}");
     assert_eq!(report.violations.count, 0);
     assert_eq!(report.checked_output_count, report.input_count);
-    assert_eq!(report.disturbance.expect("the profile has events").events.len(), 5);
+    // A slow rolling restart can outlast the load, and the deployment is then omitted.
+    assert!(report.disturbance.expect("the profile has events").events.len() >= 4);
     let resources = report.resources.expect("scorers are measured");
     let slow_agent = &resources.by_node[&"agent-0".parse()?];
     assert!(slow_agent.withheld_share > 0.1, "{slow_agent}");
+    Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn an_overloaded_run_reports_at_its_end_timeout() -> anyhow::Result<()> {
+    let _permit = acquire_cluster_permit().await;
+    let load = "--guest scorer --work-us 100000 --workloads 1 --rate 300 --warmup 0s --duration 1s";
+    let options = format!("{load} --end-timeout 100ms --agents 1 --log-nodes 1 --shards 1");
+    let report =
+        run_benchmark(&BenchOptions::parse_text(&options)?, Path::new(BINARY), &|_| {}).await?;
+    assert!(!report.is_complete && report.on_time_share < 0.05, "{report}");
+    assert_eq!(report.violations.count, 0);
     Ok(())
 }
 
