@@ -55,6 +55,11 @@ impl Activity {
     pub const ALWAYS: Self = Self { start_us: 0, period_us: 1, length_us: 1, phase_us: 0 };
     pub const NEVER: Self = Self { length_us: 0, ..Self::ALWAYS };
 
+    /// Ignores the time before `start_us`.
+    pub fn compute_active_fraction(&self) -> f64 {
+        self.length_us as f64 / self.period_us as f64
+    }
+
     fn is_active(&self, elapsed_us: u64) -> bool {
         let time_us = elapsed_us.checked_sub(self.start_us);
         time_us.is_some_and(|time_us| (time_us + self.phase_us) % self.period_us < self.length_us)
@@ -74,6 +79,7 @@ pub struct Schedule {
     profile: RateProfile,
     /// This partition's fraction of the total rate.
     share: f64,
+    weights: Vec<f64>,
     popularity: WeightedAliasIndex<f64>,
     /// Empty if every workload is always active.
     activities: Vec<Activity>,
@@ -90,6 +96,7 @@ impl Schedule {
         let mut schedule = Self {
             profile,
             share: weights.iter().sum(),
+            weights: weights.clone(),
             popularity: WeightedAliasIndex::new(weights).expect("weights are positive"),
             random: Xoshiro256PlusPlus::seed_from_u64(seed),
             activities: Vec::new(),
@@ -137,8 +144,12 @@ impl Schedule {
 
     /// Returns the expected number of inputs that were not yet popped.
     pub fn estimate_remaining_count(&self) -> u64 {
+        let omitted_share: f64 = (self.weights.iter().zip(&self.activities))
+            .filter(|_| self.inactive_policy == InactivePolicy::Omit)
+            .map(|(weight, activity)| weight * (1.0 - activity.compute_active_fraction()))
+            .sum();
         self.next_time_us.map_or(0, |time_us| {
-            1 + (self.profile.count_remaining_inputs(time_us) * self.share) as u64
+            1 + (self.profile.count_remaining_inputs(time_us) * (self.share - omitted_share)) as u64
         })
     }
 
@@ -173,6 +184,7 @@ mod tests {
         {
             let mut schedule = Schedule::new(profile.clone(), vec![0.8, 0.2], 1)
                 .with_activities(vec![Activity::ALWAYS, activity], policy);
+            assert!(schedule.estimate_remaining_count().abs_diff(expected_count as u64) < 50);
             let inputs: Vec<_> = std::iter::from_fn(|| schedule.pop_due_input(u64::MAX)).collect();
             assert!(inputs.len().abs_diff(expected_count) < 250, "{}", inputs.len());
             let mut seconds: Vec<_> = (inputs.iter().filter(|(_, index)| *index == 1))

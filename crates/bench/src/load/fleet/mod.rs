@@ -10,7 +10,6 @@ use tailfold_protocol::GroupId;
 use super::{
     options::{LoadOptions, Profile},
     profile::WorkloadSpec,
-    schedule::Activity,
 };
 use crate::{
     clock::to_us,
@@ -96,11 +95,7 @@ pub fn select_part(options: &LoadOptions, key_prefix: &str, workloads: &mut Vec<
 
 /// Returns the mean fraction of the total rate that `workloads` receive.
 pub fn sum_rate_share(workloads: &[WorkloadSpec]) -> f64 {
-    let compute_share = |WorkloadSpec { weight, activity, .. }: &WorkloadSpec| {
-        let Activity { length_us, period_us, .. } = *activity;
-        weight * length_us as f64 / period_us as f64
-    };
-    workloads.iter().map(compute_share).sum()
+    workloads.iter().map(|spec| spec.weight * spec.activity.compute_active_fraction()).sum()
 }
 
 /// Adds suffixes to keys, so that `hot_shard` has the fraction `share` of the weights.
