@@ -7,13 +7,14 @@ use std::{
     fmt::Write,
     fs,
     net::SocketAddr,
+    os::fd::AsFd,
     path::{Path, PathBuf},
-    time::Duration,
+    time::{Duration, Instant},
 };
 
 use anyhow::{Context, bail, ensure};
 use parking_lot::Mutex;
-use rustix::process::{Pid, PidfdFlags, pidfd_open};
+use rustix::process::{Pid, PidfdFlags, WaitId, WaitIdOptions, pidfd_open, waitid};
 use tailfold_client::{Client, ClientConfig};
 use tailfold_cluster::{LocalCluster, LocalOptions, Signal};
 use tailfold_protocol::{
@@ -22,10 +23,7 @@ use tailfold_protocol::{
 };
 use tailfold_runtime::{Runtime, RuntimeConfig};
 use tempfile::TempDir;
-use tokio::{
-    io::{Interest, unix::AsyncFd},
-    task::block_in_place,
-};
+use tokio::task::block_in_place;
 
 use crate::{
     cores::CoreList,
@@ -369,11 +367,16 @@ impl ManagedCluster {
         let process = self.list_pids().into_iter().find(|(other, _)| *other == node);
         let pid = process.and_then(|(_, pid)| Pid::from_raw(pid as i32));
         let descriptor = pidfd_open(pid.context("the node is not running")?, PidfdFlags::empty())?;
-        let exit = AsyncFd::with_interest(descriptor, Interest::READABLE)?;
         self.expect_exit(node);
         self.signal_nodes(&[node], Signal::TERM)?;
         // A node that has not exited by then is killed by its next start.
-        drop(tokio::time::timeout(STOP_TIMEOUT, exit.readable()).await);
+        let deadline = Instant::now() + STOP_TIMEOUT;
+        let options = WaitIdOptions::EXITED | WaitIdOptions::NOHANG | WaitIdOptions::NOWAIT;
+        while matches!(waitid(WaitId::PidFd(descriptor.as_fd()), options), Ok(None))
+            && Instant::now() < deadline
+        {
+            tokio::time::sleep(Duration::from_millis(10)).await;
+        }
         self.expected_exits.lock().remove(&node);
         self.start_nodes(&[node])
     }
