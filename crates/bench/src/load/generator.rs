@@ -30,7 +30,7 @@ const MAX_BATCHES_PER_TICK: usize = 4;
 enum Arrivals {
     /// The indexes of the workloads that still need an untimed input, which is due at once.
     Untimed(Vec<usize>),
-    Scheduled(Schedule),
+    Scheduled(Box<Schedule>),
 }
 
 impl Arrivals {
@@ -109,7 +109,7 @@ impl Source {
         };
         let activities = self.workloads.iter().map(get_activity).collect();
         self.arrivals = Arrivals::Scheduled(
-            Schedule::new(profile, weights, seed).with_activities(activities, policy),
+            Schedule::new(profile, weights, seed).with_activities(activities, policy).into(),
         );
     }
 
