@@ -66,8 +66,11 @@ pub struct Input {
 
 impl Input {
     pub fn encode(&self) -> Vec<u8> {
-        let padding =
-            (0..self.padding_bytes).map(|index| (self.id as usize * 31 + index * index) as u8);
+        // An odd multiplier mixes the high bits, so that a large padding does not compress.
+        let padding = (0..self.padding_bytes as u64).map(|index| {
+            ((self.id << 20 | index).wrapping_mul(0x9e37_79b9_7f4a_7c15).wrapping_pow(3) >> 56)
+                as u8
+        });
         self.id.to_le_bytes().into_iter().chain([self.behavior as u8]).chain(padding).collect()
     }
 }

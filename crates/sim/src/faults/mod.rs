@@ -16,6 +16,7 @@ use self::targeting::Trigger;
 use crate::{
     check::{CLOCK_TOLERANCE, Violation, ensure},
     simulation::{MAX_STALL, Simulation},
+    world::Device,
     world::EventKind,
 };
 
@@ -175,6 +176,12 @@ fn format_paths(paths: &[(NodeId, NodeId)]) -> String {
 
 impl Simulation {
     pub fn start_faults(&mut self) {
+        // The limits outlast the faults, so that every repair must end within them.
+        let links = [None, None, Some(Device::new_link(12_000_000 / 8))];
+        let disks = [None, None, Some(Device::new_disk(125_000_000, 3_000))];
+        let scheduler = &mut self.world.scheduler;
+        let (link, disk) = (scheduler.draw_item(&links), scheduler.draw_item(&disks));
+        self.world.limit_bandwidth(link, disk);
         let mut nodes = self.world.list_nodes(Role::Log);
         let scheduler = &mut self.world.scheduler;
         nodes.shuffle(&mut scheduler.random);

@@ -181,6 +181,17 @@ impl Simulation {
         workload: usize,
         behaviors: &[Behavior],
     ) -> Vec<u64> {
+        self.append_padded_inputs(client, workload, behaviors, &[0, 20, 200])
+    }
+
+    /// Each input has one of `padding_sizes`, in bytes.
+    pub fn append_padded_inputs(
+        &mut self,
+        client: NodeId,
+        workload: usize,
+        behaviors: &[Behavior],
+        padding_sizes: &[usize],
+    ) -> Vec<u64> {
         let mut ids = Vec::new();
         for behavior in behaviors {
             let scheduler = &mut self.world.scheduler;
@@ -188,7 +199,7 @@ impl Simulation {
             let input = Input {
                 id,
                 behavior: *behavior,
-                padding_bytes: scheduler.draw_item(&[0, 20, 200]),
+                padding_bytes: scheduler.draw_item(padding_sizes),
             };
             // An input with an unknown outcome can be trimmed before any read sees it. With a key,
             // a retry reports its offset.

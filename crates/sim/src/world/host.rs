@@ -102,6 +102,8 @@ pub struct Host {
     pub clock_offset_us: i64,
     pub is_disk_slow: bool,
     pub added_write_latency: Duration,
+    /// If set, the reads and writes of each job delay the later jobs.
+    pub limited_disk: Option<super::Device>,
     pub is_disk_full: bool,
     /// Whether an injected fault permits the process to exit with an error.
     pub may_fail: bool,

@@ -1,6 +1,7 @@
 //! Runs the production state machines of a whole cluster on one thread, in virtual time.
 
 mod archive;
+mod bandwidth;
 mod events;
 mod host;
 mod network;
@@ -13,12 +14,13 @@ use rand::RngExt;
 use tailfold_client::core::ClientCore;
 use tailfold_protocol::{
     ConnectionId, MonotonicTime, NodeId, Now, Role,
-    machine::{Event, JobClass, Network},
+    machine::{Event, Job, JobClass, Network},
 };
 use tailfold_storage::fs::MemoryFileSystem;
 
 pub use self::{
     archive::{Bucket, Objects, get_archive_config},
+    bandwidth::Device,
     events::{EventKind, ProtocolEvent},
     host::{DATA_DIRECTORY, Host, Machine, ProcessConfig},
     scheduler::Scheduler,
@@ -83,6 +85,14 @@ impl World {
         let step_us = step.as_micros() as i64;
         self.clock_correction_us += step_us;
         self.hosts.values_mut().for_each(|host| host.clock_offset_us -= step_us);
+    }
+
+    /// Gives each log node its own `link` and `disk`.
+    pub fn limit_bandwidth(&mut self, link: Option<Device>, disk: Option<Device>) {
+        for node in self.list_nodes(Role::Log) {
+            self.network.links.extend(link.map(|link| (node, link)));
+            self.get_host(node).limited_disk = disk;
+        }
     }
 
     pub fn list_nodes(&self, role: Role) -> Vec<NodeId> {
@@ -283,16 +293,28 @@ impl World {
         match task {
             Task::Poll => self.poll_event_loop(id)?,
             Task::Deliver(connection) => self.deliver_events(id, connection)?,
-            Task::RunJob(job) => {
-                job();
-                self.request_poll(id, self.scheduler.now);
-            }
+            Task::RunJob(job) => self.run_job(id, job),
         }
         if self.get_host(id.node).disk.is_halted() {
             self.kill_process(id.node);
         }
         self.collect_effects(id.node);
         Ok(true)
+    }
+
+    fn run_job(&mut self, id: LoopId, job: Job) {
+        let now = self.scheduler.now;
+        let host = self.hosts.get_mut(&id.node).expect("the host exists");
+        if let Some(disk) = host.limited_disk.filter(|disk| disk.idle_at > now) {
+            return self.scheduler.schedule_task(disk.idle_at, id, Task::RunJob(job));
+        }
+        host.disk.take_io_counts();
+        job();
+        if let Some(disk) = &mut host.limited_disk {
+            let (size_bytes, operation_count) = host.disk.take_io_counts();
+            disk.queue_request(now, size_bytes, operation_count);
+        }
+        self.request_poll(id, now);
     }
 
     fn deliver_events(&mut self, id: LoopId, connection: ConnectionId) -> Result<(), Violation> {

@@ -19,7 +19,10 @@ use tailfold_protocol::{
 };
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
-use super::scheduler::{LoopId, Scheduler, Task};
+use super::{
+    Device,
+    scheduler::{LoopId, Scheduler, Task},
+};
 
 /// The transport's limits for a connection attempt and for an unreachable peer.
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(2);
@@ -90,6 +93,8 @@ pub struct SimulatedNetwork {
     /// Blocked paths on which the bytes of an incomplete frame keep arriving: since when, and how many
     /// in each microsecond.
     pub slow_paths: BTreeMap<(NodeId, NodeId), (MonotonicTime, u64)>,
+    /// The senders whose packets, on all connections, share a limited link.
+    pub links: BTreeMap<NodeId, Device>,
     pub last_arrival_at: MonotonicTime,
     /// Covers the time and content of every delivered message.
     pub trace_hash: u64,
@@ -148,7 +153,14 @@ impl SimulatedNetwork {
     ) {
         let is_delayed = scheduler.random.random_bool(self.delay_probability);
         let max_latency = if is_delayed { Duration::from_secs(1) } else { self.max_latency };
-        let arrival_time = scheduler.now + scheduler.draw_duration(MIN_LATENCY, max_latency);
+        let size_bytes = match &packet {
+            Packet::Data(messages) => messages.iter().map(|message| message.len() as u64).sum(),
+            Packet::Handshake | Packet::Close => 0,
+        };
+        let link = self.links.get_mut(&self.get_node(get_peer(destination)));
+        let sent_at =
+            link.map_or(scheduler.now, |link| link.queue_request(scheduler.now, size_bytes, 0));
+        let arrival_time = sent_at + scheduler.draw_duration(MIN_LATENCY, max_latency);
         let added_delay = (self.added_delays.get(&self.get_node(get_peer(destination))))
             .filter(|(_, probability)| scheduler.random.random_bool(*probability));
         let arrival_time = added_delay.map_or(arrival_time, |(delay, _)| arrival_time + *delay);

@@ -55,9 +55,15 @@ struct Disk {
     should_fail_sync: bool,
     /// No file at or below this path can be opened or created.
     failed_path: Option<(PathBuf, Errno)>,
+    /// The total size and the number of the reads and writes.
+    io_counts: (u64, u64),
 }
 
 impl Disk {
+    fn count_io(&mut self, size_bytes: usize) {
+        self.io_counts = (self.io_counts.0 + size_bytes as u64, self.io_counts.1 + 1);
+    }
+
     /// Counts one mutating operation. Fails if the disk halts at it.
     fn count_operation(&mut self) -> io::Result<()> {
         match &mut self.operations_until_halt {
@@ -233,6 +239,11 @@ impl MemoryFileSystem {
         self.0.lock().get_used_bytes()
     }
 
+    /// Returns the total size and the number of the reads and writes since the last call.
+    pub fn take_io_counts(&self) -> (u64, u64) {
+        std::mem::take(&mut self.0.lock().io_counts)
+    }
+
     fn lock_running(&self) -> io::Result<MutexGuard<'_, Disk>> {
         let disk = self.0.lock();
         disk.check_running()?;
@@ -334,7 +345,8 @@ impl MemoryFile {
 impl File for MemoryFile {
     fn read_exact_at(&self, buffer: &mut [u8], offset: u64) -> io::Result<()> {
         self.assert_aligned(buffer, offset);
-        let _disk = self.file_system.lock_running()?;
+        let mut disk = self.file_system.lock_running()?;
+        disk.count_io(buffer.len());
         let inode = self.inode.lock();
         let content =
             inode.content.get(offset as usize..).and_then(|rest| rest.get(..buffer.len()));
@@ -345,6 +357,7 @@ impl File for MemoryFile {
     fn write_all_at(&self, buffer: &[u8], offset: u64) -> io::Result<()> {
         self.assert_aligned(buffer, offset);
         let mut disk = self.file_system.lock_running()?;
+        disk.count_io(buffer.len());
         let growth_bytes = (offset + buffer.len() as u64).saturating_sub(self.get_size_bytes()?);
         if growth_bytes > 0 && growth_bytes > disk.get_available_bytes() {
             return Err(ErrorKind::StorageFull.into());
