@@ -55,6 +55,7 @@ The figures are those of their time. `bugs/` has one file for each investigated 
 ## The sandbox and guests
 
 - [Instrumentation](instrumentation.md)
+- [The speed of models in the sandbox](sandbox-speed.md)
 - [Guard pages against slab memory](guest-memory.md)
 - [Small states as changed cache lines](sparse-memory.md)
 - [Rolling back a rejected input](rollback.md)

@@ -35,6 +35,26 @@ a store in each iteration, and a trap needs its exact value there anyway. Keepin
 mappings, which allows about 10,000 dense memories, and the rest would run as sparse ones. A scratch memory would need a system call whenever
 the next workload has another size. It would remove the slabs and the copies of growth, so it is the next step if bounds checks matter.
 
+## Results
+
+Release 0.4 and the new code alternated three times on a quiet machine, whose host withheld at most 0.12 s of CPU time in a run. Every
+score equalled the native one bit for bit. The new code also has the sorted sparse memories and the tracking of deltas.
+
+| µs for each input | Plain Wasmtime | 0.4 | Now |
+|---|---|---|---|
+| The network as `tailfold new` builds it | 44 | 647 to 666 | **68 to 69** |
+| The network, both with SIMD | 44 | 159 to 161 | 68 to 69 |
+| The network, both without SIMD | 239 to 243 | 647 to 666 | 279 to 283 |
+| The network with one sum | 248 to 252 | 839 to 848 | 262 |
+| 1,000 trees, with SIMD | 84 to 106 | 95 to 151 | 73 to 104 |
+| 1,000 trees, without | 50 to 95 | 108 to 147 | 69 to 101 |
+| A binary ledger among 40,000 | | 1.4 to 1.9 | 1.5 to 1.8 |
+| A JSON ledger among 40,000 | | 5.9 to 6.7 | 6.1 to 7.5 |
+| **A rejected JSON input** | | 5.8 to 7.4 | **15 to 17** |
+
+The trees miss their 47 µs, but so does native code on this machine, at 47 to 89 µs: the forest does not stay in a cache that other tenants
+share. They are now within the noise of plain Wasmtime. The ledger did not gain. A signal costs each rejection 10 µs.
+
 ## At compilation, not at deployment
 
 The first plan was a new instrumented format with a new sandbox version, while older modules kept the engine's canonicalization. That
