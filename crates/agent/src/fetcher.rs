@@ -5,12 +5,16 @@ use std::{
     time::Duration,
 };
 
+use bytes::Bytes;
 use tailfold_protocol::{
-    AppId, ChunkOffset, ConnectionId, DeploymentId, InputOffset, MonotonicTime, RequestId,
+    AppId, ChunkOffset, ConnectionId, DeploymentId, Error, InputOffset, MonotonicTime, RequestId,
     WorkloadIndex,
     agent::AgentMessage,
+    blob::BlobDownload,
     machine::Network,
+    message::Response,
     message::{Message, Request},
+    shard::ShardResponse,
     shard::{ShardRequest, WorkloadQuery, WorkloadRef},
 };
 
@@ -54,6 +58,8 @@ pub struct Fetcher {
     /// Not yet sent. Modules precede chunks.
     queued: BTreeMap<AppId, VecDeque<Resource>>,
     sent: BTreeMap<RequestId, (Resource, MonotonicTime)>,
+    /// The modules of which a part has arrived.
+    downloads: BTreeMap<(AppId, DeploymentId), BlobDownload>,
     last_request_id: RequestId,
     /// What the bulk connection had received at the last poll, and when that count last changed.
     progress: (u64, MonotonicTime),
@@ -128,8 +134,32 @@ impl Fetcher {
         }
     }
 
-    pub fn take_resource(&mut self, id: RequestId) -> Option<Resource> {
-        self.sent.remove(&id).map(|(resource, _)| resource)
+    /// Returns the resource of request `id` and its content. Returns `None` for a range of a module that
+    /// is not its last, and queues the request of the next one.
+    pub fn handle_response(
+        &mut self,
+        now: MonotonicTime,
+        id: RequestId,
+        result: Result<Response, Error>,
+    ) -> Option<(Resource, Result<Bytes, Error>)> {
+        let (resource, sent_at) = self.sent.remove(&id)?;
+        let download = match resource {
+            Resource::Module { app, deployment } => self.downloads.remove_entry(&(app, deployment)),
+            _ => None,
+        };
+        let content = result.and_then(|response| match (response, download) {
+            (Response::Shard(ShardResponse::Bytes(content)), _) => Ok(Some(content)),
+            (Response::Shard(ShardResponse::ModuleRange(range)), Some((key, mut download))) => {
+                let content = download.add_range(&range, now.duration_since(sent_at))?;
+                if content.is_none() {
+                    self.downloads.insert(key, download);
+                    self.request_resource(resource);
+                }
+                Ok(content)
+            }
+            _ => Err(Error::InvalidRequest("expected a response with bytes".into())),
+        });
+        Some((resource, content.transpose()?))
     }
 
     pub fn send_requests(
@@ -151,7 +181,12 @@ impl Fetcher {
             {
                 let request = match resource {
                     Resource::Module { app, deployment } => {
-                        ShardRequest::GetModule { app, deployment }
+                        let download = self.downloads.entry((app, deployment)).or_default();
+                        ShardRequest::GetModule {
+                            app,
+                            deployment,
+                            range: Some(download.get_next_range()),
+                        }
                     }
                     Resource::Chunk { workload, offset, .. } => ShardRequest::Read {
                         workload: WorkloadRef::Index(workload),

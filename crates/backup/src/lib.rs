@@ -3,6 +3,7 @@
 //! ```text
 //! clusters/N                                   the id of each cluster that uses the URL
 //! CLUSTER_ID/backup/cluster                    the shard count, and the source of a restore
+//! CLUSTER_ID/backup/blobs/DIGEST               a blob that any group names
 //! CLUSTER_ID/backup/GROUP/batches/N            committed entries, and the checkpoint they follow
 //! CLUSTER_ID/backup/GROUP/checkpoints/N        a manifest, and the object of each of its files
 //! CLUSTER_ID/backup/GROUP/files/TIME-N-HASH    a file that checkpoint N was the first to name
@@ -19,12 +20,14 @@
 //!   therefore never overwrite each other, and a reader finds the last one without a listing.
 //! - A checkpoint is written before its files, so every file has a checkpoint that deletes it. A
 //!   batch names a checkpoint only after all its files exist.
+//! - A batch follows every blob that its entries or its checkpoint name. No blob is deleted.
 //! - The checkpoints that name an object under `files/` are consecutive.
 //! - A checkpoint lists every inherited object of its predecessor until that object is copied. The
 //!   latest one therefore shows whether any needs the source of a restore.
 //! - A final segment has its name in the archive, and the store deletes it after a trim.
 
 mod batch;
+mod blobs;
 mod catalog;
 mod chain;
 mod checkpoint;

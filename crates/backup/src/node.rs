@@ -20,6 +20,8 @@ const BUFFER_MEMORY_PERCENT: usize = 25;
 
 pub struct NodeBackup {
     pub(crate) memory: MemoryBudget,
+    /// Lets one of the node's leaders upload a blob that all of them need.
+    pub(crate) blob_upload_lock: Mutex<()>,
     state: Mutex<ArchiveState>,
 }
 
@@ -67,7 +69,11 @@ impl BatchHeader {
 impl NodeBackup {
     pub fn new(node_memory: &MemoryBudget) -> Self {
         let limit_bytes = node_memory.get_limit_bytes() / 100 * BUFFER_MEMORY_PERCENT;
-        Self { memory: MemoryBudget::new(limit_bytes), state: Mutex::default() }
+        Self {
+            blob_upload_lock: Mutex::default(),
+            memory: MemoryBudget::new(limit_bytes),
+            state: Mutex::default(),
+        }
     }
 
     pub(crate) fn lock_state(&self) -> MutexGuard<'_, ArchiveState> {

@@ -9,7 +9,7 @@ use std::{
 };
 
 use tailfold_protocol::{
-    GroupId, LogIndex, MonotonicTime, Now, Term, Timestamp,
+    Digest, GroupId, LogIndex, MonotonicTime, Now, Term, Timestamp,
     backup::{BackupRequest, BackupStatus, DamagedObject, Period, REPLACED_HISTORY_ERROR},
     history::HistoryOrigin,
     memory::MemoryCharge,
@@ -57,6 +57,8 @@ pub struct BackupTick<'a> {
     /// Of the group's membership. A restore increases that of each shard.
     pub override_count: u32,
     pub history_origin: HistoryOrigin,
+    /// Named by the applied entries, in ascending order.
+    pub blob_digests: &'a Arc<[Digest]>,
     /// The time of the group's first entry in this cluster, if it is known.
     pub first_entry_time: Option<Timestamp>,
     /// The longest one of any voter, so that one node's outdated setting deletes nothing early.
@@ -116,6 +118,8 @@ struct JobOutput {
     inherited_bytes: Option<u64>,
     /// Whether the archive lacks objects that a restore to its latest time would need.
     has_lost_objects: bool,
+    /// `Some` if the job has seen to it that the archive has these blobs.
+    blob_digests: Option<Arc<[Digest]>>,
 }
 
 /// Extends the chain during one leadership.
@@ -131,6 +135,8 @@ struct Uploader {
     inherited_bytes: u64,
     /// Whether the run of `last_batch` has lost objects, so that the next batch starts another.
     is_run_broken: bool,
+    /// The blobs that the archive had at the last batch of this leader.
+    stored_blobs: Arc<[Digest]>,
     job: Option<Receiver<Result<JobOutput, StorageError>>>,
     error: Option<String>,
     /// The start of the last job, and the time at which the next one is due.
@@ -285,6 +291,7 @@ impl Uploader {
             last_batch: None,
             inherited_bytes: bound_inherited_bytes(&store.get_durable_checkpoint()),
             is_run_broken: false,
+            stored_blobs: Arc::default(),
             job: None,
             error: None,
             started_at: now,
@@ -328,7 +335,8 @@ impl Uploader {
         } else if let Some(batch) =
             self.end.and_then(|end| end.header).filter(|_| !self.is_run_broken)
         {
-            actions.seal_index = self.maintenance.tick(tick, store, batch, buffer);
+            let stored = BackupTick { blob_digests: &self.stored_blobs, ..*tick };
+            actions.seal_index = self.maintenance.tick(&stored, store, batch, buffer);
             if self.job.is_none()
                 && buffer.get_size_bytes() >= full_batch_bytes
                 && batch.time < buffer.get_time()
@@ -379,7 +387,9 @@ impl Uploader {
         let Some(result) = self.job.as_ref().and_then(|job| job.try_recv().ok()) else { return };
         (self.job, self.end) = (None, result.as_ref().ok().map(|output| output.end));
         match result {
-            Ok(JobOutput { end, inherited_bytes, has_lost_objects }) => {
+            Ok(JobOutput { end, inherited_bytes, has_lost_objects, blob_digests }) => {
+                // Another writer or another archive can lack what this leader has stored.
+                self.stored_blobs = blob_digests.filter(|_| !has_lost_objects).unwrap_or_default();
                 if has_lost_objects {
                     tracing::error!(group = %store.get_group(), "the archive has lost objects; the backup continues from a new checkpoint");
                     (self.maintenance, self.due_at) = (Maintenance::new(now), now);
@@ -457,6 +467,9 @@ impl Uploader {
         // Otherwise the node's probe suffices.
         let verifies_sharing = previous.is_none_or(|batch| batch.time < self.requested_time)
             || node.lock_state().health.failure_seconds.is_some();
+        let blob_digests = tick.blob_digests.clone();
+        let is_new = |digest: &Digest| self.stored_blobs.binary_search(digest).is_err();
+        let new_blobs = Vec::from_iter(blob_digests.iter().copied().filter(is_new));
         self.job = Some(JobContext::spawn_job(store, move |context| {
             let (chain, object) = (context.get_chain(), encode_batch(&header, &entries));
             drop(entries);
@@ -484,9 +497,13 @@ impl Uploader {
             if storage.has_mounted_archive() && !continues_run {
                 chain.find_end_from(0, start)?;
             }
+            let insert_batch = || {
+                node.store_blobs((chain.archive, storage), &new_blobs)?;
+                chain.archive.insert_object(&chain.get_batch_name(number), object)
+            };
             if (storage.has_mounted_archive() && !has_previous()?)
                 || is_replaced()?
-                || !chain.archive.insert_object(&chain.get_batch_name(number), object)?
+                || !insert_batch()?
             {
                 storage.verify_archive()?;
                 return read_end(context, previous, start);
@@ -509,7 +526,12 @@ impl Uploader {
                     .and_then(|()| chain.find_end_from(number + 1, start))?,
                 false => ChainEnd { batch_count: number + 1, header: Some(header) },
             };
-            Ok(JobOutput { end, inherited_bytes: None, has_lost_objects })
+            Ok(JobOutput {
+                end,
+                inherited_bytes: None,
+                has_lost_objects,
+                blob_digests: Some(blob_digests),
+            })
         }));
     }
 }
@@ -532,5 +554,5 @@ fn read_end(
     // A restore increases `override_count`, which also shows on a node without `[restore]`.
     let may_inherit = context.get_storage().get_sources().is_some() || start.override_count > 0;
     let inherited_bytes = if may_inherit { chain.measure_inherited_bytes(end)? } else { None };
-    Ok(JobOutput { end, inherited_bytes, has_lost_objects })
+    Ok(JobOutput { end, inherited_bytes, has_lost_objects, blob_digests: None })
 }

@@ -7,12 +7,16 @@
 use std::collections::BTreeSet;
 
 use rand::{SeedableRng, rngs::SmallRng, seq::SliceRandom};
-use tailfold_protocol::backup::{DamagedObject, MAX_DAMAGED_OBJECT_COUNT, Verification};
+use tailfold_protocol::{
+    Digest,
+    backup::{DamagedObject, MAX_DAMAGED_OBJECT_COUNT, Verification},
+};
 use tailfold_storage::{DurableCheckpoint, OBJECT_PIECE_BYTES, StorageError};
 use xxhash_rust::xxh3::Xxh3;
 
 use crate::{
     batch::{BatchHeader, split_batch},
+    blobs::upload_blob,
     catalog::Registration,
     chain::{Chain, Index},
     checkpoint::FileObject,
@@ -39,6 +43,8 @@ pub(crate) struct Verifier {
     pub needs_checkpoint: bool,
     last: BatchHeader,
     has_checked_indexes: bool,
+    /// The blobs that remain.
+    blob_digests: Vec<Digest>,
     /// The batches below this number remain.
     batch_end: u64,
     /// The checkpoint that was read last, the names of its objects, and those that remain.
@@ -51,12 +57,15 @@ pub(crate) struct Verifier {
 }
 
 impl Verifier {
-    pub fn new(last: BatchHeader) -> Self {
+    pub fn new(last: BatchHeader, blob_digests: &[Digest]) -> Self {
+        let mut blob_digests = blob_digests.to_vec();
+        blob_digests.shuffle(&mut SmallRng::seed_from_u64(last.time.get_unsigned_micros()));
         Self {
             result: Verification { started_at: last.time, ..Verification::default() },
             needs_checkpoint: false,
             last,
             has_checked_indexes: false,
+            blob_digests,
             batch_end: last.number + 1,
             checkpoint_number: u64::MAX,
             names: BTreeSet::new(),
@@ -67,7 +76,9 @@ impl Verifier {
     }
 
     pub fn is_complete(&self, index: &Index) -> bool {
-        self.objects.is_empty() && self.batch_end <= index.get_first_batch()
+        self.blob_digests.is_empty()
+            && self.objects.is_empty()
+            && self.batch_end <= index.get_first_batch()
     }
 
     /// Continues until the pass is complete or has read `min_bytes`, and returns the bytes read.
@@ -88,6 +99,7 @@ impl Verifier {
         while read_bytes < min_bytes && !self.is_complete(context.index) {
             let size_bytes = match self.objects.last().cloned() {
                 Some(object) => self.verify_piece(context, &object)?,
+                None if !self.blob_digests.is_empty() => self.verify_blob(context)?,
                 None => self.verify_batch(context)?,
             };
             self.result.size_bytes += size_bytes;
@@ -127,6 +139,15 @@ impl Verifier {
         }
         self.objects.retain(|object| self.names.contains(&object.name));
         Ok(())
+    }
+
+    fn verify_blob(&mut self, context: &VerificationContext<'_>) -> Result<u64, StorageError> {
+        let (archive, digest) =
+            (context.chain.archive, self.blob_digests[self.blob_digests.len() - 1]);
+        let repair = || upload_blob(archive, context.checkpoint.get_storage(), digest);
+        let content = self.record_result(context, archive.fetch_blob(digest), repair)?;
+        self.blob_digests.pop();
+        Ok(content.map_or(0, |content| content.len() as u64))
     }
 
     fn verify_batch(&mut self, context: &VerificationContext<'_>) -> Result<u64, StorageError> {
@@ -275,7 +296,7 @@ mod tests {
                 shard_count: 1,
             };
             let last = BatchHeader { number, ..BatchHeader::default() };
-            let mut verifier = Verifier::new(last);
+            let mut verifier = Verifier::new(last, &[]);
             let result = verifier.verify_objects(&context, 1);
             let damaged_count = verifier.result.damaged_objects.len();
             assert_eq!((result.is_ok(), damaged_count), (is_damaged, is_damaged.into()));

@@ -48,6 +48,7 @@ mod key_lookup;
 mod listing;
 mod live_query;
 mod map_cache;
+mod modules;
 mod overrides;
 mod pauses;
 mod portable_producer;

@@ -2,7 +2,6 @@
 
 use std::time::Duration;
 
-use bytes::Bytes;
 use tailfold_protocol::{
     AppId, DeploymentId, Error, GroupId, InputOffset, OutputOffset, Timestamp,
     deployment::Deployment,
@@ -160,17 +159,5 @@ impl Client {
                 return Ok(deployments);
             }
         }
-    }
-
-    /// Returns the instrumented module of a deployment that `shard` has installed.
-    pub async fn read_module(
-        &self,
-        shard: GroupId,
-        app: AppId,
-        deployment: DeploymentId,
-    ) -> Result<Bytes, Error> {
-        let response =
-            self.request_shard(shard, ShardRequest::GetModule { app, deployment }).await?;
-        expect_variant!(response, ShardResponse::Bytes)
     }
 }

@@ -1,6 +1,9 @@
 //! Deploys, promotes and rolls back an application's modules.
 
-use std::time::{Duration, Instant};
+use std::{
+    sync::atomic::{AtomicBool, Ordering},
+    time::{Duration, Instant},
+};
 
 use bytes::Bytes;
 use futures_util::future::join_all;
@@ -18,6 +21,7 @@ use crate::{
     changes::{ChangeContext, get_latest_id},
 };
 
+const MAX_UPLOAD_COUNT: u32 = 5;
 const POLL_INTERVAL: Duration = Duration::from_millis(10);
 /// A lane with a shorter send queue transfers no module.
 const MIN_TRANSFER_BYTES: u64 = 64 << 10;
@@ -79,14 +83,30 @@ impl Client {
     ) -> Result<(AppId, Deployment), Error> {
         Error::check_size("the module", module.len(), MAX_MODULE_BYTES)?;
         let module_hash = Digest::from_content(&module);
-        let change = Change::Deploy {
-            app: app_name.to_owned(),
-            module,
-            source_hash,
-            limits,
-            options: options.clone().into(),
+        let install_module = async |context: ChangeContext| {
+            let mut upload_count = 0;
+            loop {
+                let change = Change::Deploy {
+                    app: app_name.to_owned(),
+                    module: self.upload_module(app_name, &module, module_hash).await?,
+                    source_hash,
+                    limits,
+                    options: options.clone().into(),
+                };
+                upload_count += 1;
+                match self.install_deployment(app_name, change, context.clone()).await {
+                    // The upload is lost with its leader.
+                    Err(Error::NotFound(_)) if upload_count < MAX_UPLOAD_COUNT => {}
+                    Err(Error::NotFound(name)) => {
+                        return Err(Error::Unavailable(format!(
+                            "the metadata leader lacks {name}"
+                        )));
+                    }
+                    result => return result,
+                }
+            }
         };
-        let mut result = self.install_deployment(app_name, change.clone(), context.clone()).await;
+        let mut result = install_module(context.clone()).await;
         // Repeating a concurrent deployment undoes nothing.
         if let (Err(Error::InvalidRequest(_)), Some(checked_id)) =
             (&result, context.checked_deployment)
@@ -103,7 +123,7 @@ impl Client {
             };
             if let Some(latest) = later.last().filter(|_| later.iter().all(is_repeated)) {
                 context.checked_deployment = Some(latest.id);
-                result = self.install_deployment(app_name, change, context).await;
+                result = install_module(context).await;
             }
         }
         let (app, deployment) = result?;
@@ -223,7 +243,21 @@ impl Client {
         if change.check_allowed_changes(self.get_cluster_map().active_version).is_err() {
             change.check_allowed_changes(self.fetch_cluster_map().await?.active_version)?;
         }
-        let map = self.send_change(&context, &change).await?;
+        // The metadata group answers a deployment once its replicas have the module.
+        let has_timed_out = AtomicBool::new(false);
+        let send_change = || async {
+            match self.send_change(&context, &change).await {
+                Err(error @ Error::OutcomeUnknown(_)) => {
+                    has_timed_out.store(true, Ordering::Relaxed);
+                    Err(error)
+                }
+                Err(Error::Unavailable(cause)) if has_timed_out.load(Ordering::Relaxed) => {
+                    Err(Error::OutcomeUnknown(cause))
+                }
+                result => Ok(result),
+            }
+        };
+        let map = repeat_while_transferring(send_change, || self.measure_transfers()).await??;
         let app = map.find_application(app_name)?;
         // After a retry, `map` can have later deployments.
         let result = self.fetch_change_result(&context, &change).await.map_err(|error| {

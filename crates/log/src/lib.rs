@@ -17,6 +17,7 @@ mod replica;
 
 mod server;
 
+mod stored_blobs;
 mod stored_inputs;
 
 pub use lane::Lane;
@@ -29,6 +30,7 @@ pub use server::{
     prepare_data_directory, prepare_restore, prepare_restore_with, read_source_map,
     read_source_shard, run_node,
 };
+pub use stored_blobs::list_named_blobs;
 pub use stored_inputs::{
     KeyHashes, list_wal_replicas, open_inspection_storage, visit_stored_inputs,
 };

@@ -2,7 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 use tailfold_protocol::{
-    AppId, DeploymentId, Digest, DirectiveId, Error, Timestamp,
+    AppId, DeploymentId, DirectiveId, Error, Timestamp,
     cluster::{Application, ClusterMap},
     deployment::Deployment,
     fault::FaultKind,
@@ -40,6 +40,11 @@ pub struct Applications {
 impl Applications {
     pub fn get_deployment(&self, app: AppId, id: DeploymentId) -> Option<&Deployment> {
         self.deployments.get(app.0 as usize)?.get((id.0 as usize).checked_sub(1)?)
+    }
+
+    /// Returns whether an earlier deployment of `app` has the module of `deployment`.
+    pub(crate) fn repeats_module(&self, app: AppId, deployment: &Deployment) -> bool {
+        self.get_releases(app).repeats_module(deployment)
     }
 
     /// Returns some of the directives after `previous` that precede the successor of `deployment`.
@@ -130,7 +135,7 @@ impl Applications {
         else {
             return false;
         };
-        let module_hash = Digest::from_content(module);
+        let module_hash = tailfold_protocol::blob::resolve_digest(module);
         let deployment = Deployment { module_hash, limits: *limits, ..Deployment::default() };
         self.complete_deployment(map, app, deployment, options).is_none()
     }
@@ -435,6 +440,7 @@ fn describe_workloads(name: &str, key: Option<&str>) -> Result<String, Error> {
 #[cfg(test)]
 mod tests {
     use tailfold_protocol::{
+        Digest,
         cluster::Retention,
         codec::{decode_value_in, encode_into_in, encode_stored_in},
         deployment::GuestLimits,

@@ -1,14 +1,16 @@
 //! The metadata group: membership, placement, applications, tokens and the administration log.
 //!
 //! It is on neither the data path nor the takeover path. It has a lane of its own, so it reads
-//! modules and the administration log from its store synchronously.
+//! the administration log and older modules from its store synchronously.
 
 mod applications;
+mod module_changes;
 mod recovery;
 mod replicated;
 mod state;
 mod timer_reach;
 mod tokens;
+mod uploads;
 
 use std::{collections::VecDeque, sync::Arc, time::Duration};
 
@@ -16,21 +18,25 @@ use tailfold_protocol::{
     ConnectionId, DeploymentId, Error, GroupId, InputOffset, LogIndex, MonotonicTime, Role,
     Timestamp,
     access::{Action, Scope},
+    blob::{decode_reference, encode_reference, resolve_digest},
     cluster::ClusterMap,
     codec::{decode_stored, decode_value, encode_stored, encode_stored_in},
     history::HistoryOrigin,
-    limits::MAX_MODULE_BYTES,
+    limits::MAX_INLINE_MODULE_BYTES,
     message::{Message, Request, Response},
     metadata::{AdminLogRecord, Change, MetadataRequest, MetadataResponse},
     records::InputRecord,
     version::FormatVersion,
 };
-use tailfold_service::{Context, Requester, RestoreError, Service, Session};
+use tailfold_service::{Consensus, Context, Requester, RestoreError, Service, Session};
 use tailfold_storage::{GroupStore, Query, ReadResult, StorageError};
 
-use self::replicated::{ADMIN_LOG, Command, Outcome};
 pub use self::{
     applications::Applications, replicated::ReplicatedState, timer_reach::TimerFreeApplication,
+};
+use self::{
+    module_changes::{ChangeRequest, ModuleChanges, verify_module},
+    replicated::{ADMIN_LOG, Command, Outcome},
 };
 
 const MAX_PENDING_REQUESTS: usize = 4096;
@@ -50,6 +56,7 @@ pub struct Metadata {
     is_time_advance_requested: bool,
     leading_since: MonotonicTime,
     proposed: VecDeque<(LogIndex, Session, Requester)>,
+    module_changes: ModuleChanges,
     reads: VecDeque<(u64, Session, Requester, MetadataRequest)>,
     last_barrier_id: u64,
 }
@@ -74,6 +81,7 @@ impl Metadata {
             is_time_advance_requested: false,
             leading_since: MonotonicTime(0),
             proposed: VecDeque::new(),
+            module_changes: ModuleChanges::default(),
             reads: VecDeque::new(),
             last_barrier_id: 0,
         })
@@ -102,16 +110,94 @@ impl Metadata {
                 "the metadata group has too many requests waiting".into(),
             ));
         }
-        let MetadataRequest::Change { change_id, change, expected, .. } = request else {
-            self.last_barrier_id += 1;
-            self.reads.push_back((self.last_barrier_id, session, requester, request));
-            context.consensus.request_read_barrier(self.last_barrier_id);
-            return Ok(());
+        match request {
+            MetadataRequest::Change { change_id, change, expected, .. } => {
+                let request = ChangeRequest {
+                    session,
+                    requester,
+                    change_id,
+                    actor,
+                    change: *change,
+                    expected,
+                };
+                self.accept_change(context, active_version, request)
+            }
+            MetadataRequest::UploadModule { app, range } => {
+                active_version.require(FormatVersion::V5, "uploading a module in ranges")?;
+                let offset =
+                    self.module_changes.uploads.add_range(context.now.monotonic, app, range)?;
+                requester.send_result(
+                    context,
+                    Ok(Response::Metadata(MetadataResponse::UploadOffset(offset))),
+                );
+                Ok(())
+            }
+            read => {
+                self.last_barrier_id += 1;
+                self.reads.push_back((self.last_barrier_id, session, requester, read));
+                context.consensus.request_read_barrier(self.last_barrier_id);
+                Ok(())
+            }
+        }
+    }
+
+    fn accept_change(
+        &mut self,
+        context: &mut Context<'_>,
+        active_version: FormatVersion,
+        mut request: ChangeRequest,
+    ) -> Result<(), Error> {
+        request.change.check_allowed_changes(active_version)?;
+        let is_repeated = self.state.find_known_result(request.change_id).is_some();
+        let Some(module) = request.find_module() else {
+            return self.propose_change(context, request);
         };
-        let change = *change;
-        let version = match change {
+        Error::check_size("the module in one request", module.len(), MAX_INLINE_MODULE_BYTES)?;
+        if active_version < FormatVersion::V5 || !tailfold_protocol::blob::ARE_MODULES_BLOBS {
+            if decode_reference(module).is_some() {
+                return Err(Error::InvalidRequest("the module is a reference".into()));
+            }
+            if let Change::Deploy { module, limits, .. } = &request.change {
+                verify_module(module, limits)?;
+            }
+        } else if is_repeated {
+            *module = encode_reference(resolve_digest(module));
+        } else {
+            // The group keeps a blob for ever, also if the change is then refused.
+            self.check_change(context, &request)?;
+            let blobs = self.store.get_storage().get_blobs();
+            return self.module_changes.push_request(context, blobs, request);
+        }
+        self.propose_change(context, request)
+    }
+
+    fn check_change(
+        &mut self,
+        context: &mut Context<'_>,
+        request: &ChangeRequest,
+    ) -> Result<(), Error> {
+        if self.propose_recovery(context) || self.has_unapplied_recovery {
+            return Err(Error::Unavailable("the metadata group is recovering".into()));
+        }
+        if let Some(metadata) = &self.state.metadata
+            && self.state.find_known_result(request.change_id).is_none()
+        {
+            recovery::check_shard_reports(&metadata.map, &request.change)?;
+            metadata.applications.check_proposal(&metadata.map, &request.change)?;
+        }
+        Ok(())
+    }
+
+    fn propose_change(
+        &mut self,
+        context: &mut Context<'_>,
+        request: ChangeRequest,
+    ) -> Result<(), Error> {
+        let version = match request.change {
             Change::ActivateVersion { version, .. } => version,
-            _ => active_version,
+            _ => {
+                self.get_cluster_map().expect("a change follows the initialization").active_version
+            }
         };
         if version < FormatVersion::OLDEST_LIVE {
             return Err(Error::Unavailable(format!(
@@ -119,23 +205,10 @@ impl Metadata {
                 FormatVersion::OLDEST_LIVE
             )));
         }
-        change.check_allowed_changes(active_version)?;
-        if let Change::Deploy { module, limits, .. } = &change {
-            Error::check_size("the instrumented module", module.len(), MAX_MODULE_BYTES)?;
-            tailfold_module::verify_deployment(module, limits)
-                .map_err(|error| Error::InvalidRequest(error.to_string()))?;
-        }
-        if self.propose_recovery(context) || self.has_unapplied_recovery {
-            return Err(Error::Unavailable("the metadata group is recovering".into()));
-        }
-        if let Some(metadata) = &self.state.metadata
-            && self.state.find_known_result(change_id).is_none()
-        {
-            recovery::check_shard_reports(&metadata.map, &change)?;
-            metadata.applications.check_proposal(&metadata.map, &change)?;
-        }
+        self.check_change(context, &request)?;
         let time = get_proposal_time(context)
             .ok_or_else(|| Error::Unavailable("the metadata leader is not ready".into()))?;
+        let ChangeRequest { session, requester, change_id, actor, change, expected } = request;
         let command = Command::Change { change_id, actor, time, change, expected };
         let entry =
             encode_stored_in(version, &command).map_err(|error| error.into_refusal(version))?;
@@ -159,7 +232,7 @@ impl Metadata {
             && context.consensus.get_leader().is_some_and(|leader| leader != context.node)
             && map.version >= context.cluster_map.version
             && authorize_request(map, session, request).is_ok();
-        can_answer.then(|| self.answer_read(session, request.clone()).ok())?
+        can_answer.then(|| self.answer_read(context.consensus, session, request.clone()).ok())?
     }
 
     /// Proposes the removal of expired tokens or else the settlement of the group's own override, and
@@ -189,6 +262,7 @@ impl Metadata {
 
     fn answer_read(
         &self,
+        consensus: &dyn Consensus,
         session: &Session,
         request: MetadataRequest,
     ) -> Result<MetadataResponse, Error> {
@@ -202,25 +276,31 @@ impl Metadata {
                     || Error::NotFound(format!("deployment {id} of application id {app}"));
                 let deployment =
                     metadata.applications.get_deployment(app, id).ok_or_else(not_found)?.clone();
-                match self
-                    .store
-                    .plan_read(Query::Blob { digest: deployment.module_hash })
-                    .execute()?
+                let digest = deployment.module_hash;
+                // A module from before version 5 is no blob, and is sent with its first deployment.
+                let module = if consensus.has_blob(digest)
+                    || (tailfold_protocol::blob::ARE_MODULES_BLOBS
+                        && metadata.map.active_version >= FormatVersion::V5
+                        && metadata.applications.repeats_module(app, &deployment))
                 {
-                    ReadResult::Bytes(Some(module)) => Ok(MetadataResponse::Deployment {
-                        app,
-                        deployment: deployment.into(),
-                        module,
-                    }),
-                    _ => Err(not_found()),
-                }
+                    encode_reference(digest)
+                } else {
+                    match self.store.plan_read(Query::Blob { digest, range: None }).execute()? {
+                        ReadResult::Bytes(Some(module)) => module,
+                        _ => return Err(not_found()),
+                    }
+                };
+                Ok(MetadataResponse::Deployment { app, deployment: deployment.into(), module })
             }
             MetadataRequest::GetApplicationUpdate { app, deployment, directive: previous } => {
                 let due = metadata.applications.list_directives(app, deployment, previous);
                 let Some(last) = due.last() else {
                     let deployment = DeploymentId(deployment.0.saturating_add(1));
-                    return self
-                        .answer_read(session, MetadataRequest::GetDeployment { app, deployment });
+                    return self.answer_read(
+                        consensus,
+                        session,
+                        MetadataRequest::GetDeployment { app, deployment },
+                    );
                 };
                 let directives = due.iter().map(|issued| issued.directive.clone()).collect();
                 Ok(MetadataResponse::Directives { app, previous, last: last.id, directives })
@@ -240,7 +320,9 @@ impl Metadata {
             MetadataRequest::GetChangeResult { change_id } => {
                 Ok(MetadataResponse::ChangeResult(self.state.find_known_result(change_id)))
             }
-            MetadataRequest::Change { .. } => unreachable!("a change is proposed, not read"),
+            MetadataRequest::Change { .. } | MetadataRequest::UploadModule { .. } => {
+                unreachable!("it is not a read")
+            }
         }
     }
 }
@@ -265,6 +347,14 @@ fn authorize_request(
         | MetadataRequest::GetApplicationUpdate { .. }
         | MetadataRequest::ReadAdminLog { .. } => {
             session.authorize_action(map, Action::Audit, Scope::Cluster)?;
+        }
+        MetadataRequest::UploadModule { app, .. } => {
+            Error::check_size(
+                "the application name",
+                app.len(),
+                tailfold_protocol::limits::MAX_NAME_BYTES,
+            )?;
+            session.authorize_action(map, Action::Administer, Scope::Application(app))?;
         }
         MetadataRequest::Change { actor, change, .. } => {
             let change = change.as_ref();
@@ -390,6 +480,7 @@ impl Service for Metadata {
 
     fn handle_disconnection(&mut self, _context: &mut Context<'_>, connection: ConnectionId) {
         self.reads.retain(|(_, session, ..)| session.connection != connection);
+        self.module_changes.handle_disconnection(connection);
     }
 
     fn handle_leadership_change(&mut self, context: &mut Context<'_>) {
@@ -400,7 +491,8 @@ impl Service for Metadata {
             let error = context.build_lost_leadership_error();
             requester.send_error(context, error);
         }
-        for (_, _, requester, _) in self.reads.drain(..) {
+        let readers = self.reads.drain(..).map(|(_, _, requester, _)| requester);
+        for requester in readers.chain(std::mem::take(&mut self.module_changes).into_requesters()) {
             let error = context.build_not_leader_error();
             requester.send_error(context, error);
         }
@@ -410,13 +502,19 @@ impl Service for Metadata {
         while let Some((_, session, requester, request)) =
             self.reads.pop_front_if(|read| read.0 <= barrier_id)
         {
-            requester
-                .send_result(context, self.answer_read(&session, request).map(Response::Metadata));
+            let result = self.answer_read(context.consensus, &session, request);
+            requester.send_result(context, result.map(Response::Metadata));
         }
     }
 
     fn poll(&mut self, context: &mut Context<'_>) -> Option<MonotonicTime> {
         context.consensus.get_leading_term()?;
+        for request in self.module_changes.take_ready_requests(context) {
+            let requester = request.requester;
+            if let Err(error) = self.propose_change(context, request) {
+                requester.send_error(context, error);
+            }
+        }
         if self.propose_recovery(context) {
             return Some(context.now.monotonic + RETRY_INTERVAL);
         }

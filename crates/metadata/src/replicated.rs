@@ -5,7 +5,7 @@ use std::{collections::VecDeque, sync::Arc};
 use serde::{Deserialize, Serialize};
 
 use tailfold_protocol::{
-    Digest, Error, InputOffset, Timestamp, WorkloadIndex,
+    Error, InputOffset, Timestamp, WorkloadIndex,
     cluster::ClusterMap,
     codec::{decode_stored, encode_value},
     history::HistoryOrigin,
@@ -180,7 +180,7 @@ impl ReplicatedState {
             let Some(description) = description else { return };
             if let Change::Deploy { module, .. } | Change::RestoreDeployment { module, .. } = change
             {
-                store.put_blob(Digest::from_content(&module), module);
+                store.put_blob(tailfold_protocol::blob::resolve_digest(&module), module);
             }
             self.append_admin_record(actor, &description, store);
         });

@@ -4,7 +4,7 @@ use std::{collections::BTreeSet, sync::Arc, time::Duration};
 
 use serde::{Deserialize, Serialize};
 use tailfold_protocol::{
-    Digest, Error, GroupId, NodeId, Role, Timestamp,
+    Error, GroupId, NodeId, Role, Timestamp,
     cluster::{ClusterMap, GroupPlacement, NodeInfo, Retention},
     deployment::Deployment,
     limits::MAX_NAME_BYTES,
@@ -49,7 +49,7 @@ impl MetadataState {
                 check_name("application", app)?;
                 options.list_receivers().try_for_each(|name| check_name("application", name))?;
                 let deployment = Deployment {
-                    module_hash: Digest::from_content(module),
+                    module_hash: tailfold_protocol::blob::resolve_digest(module),
                     source_hash: *source_hash,
                     limits: *limits,
                     created_at: time,

@@ -30,7 +30,7 @@ impl ReplicatedState {
             let mut receivers = BTreeSet::new();
             let ids = (1..=latest_deployment.0).map(DeploymentId);
             for deployment in ids.filter_map(|id| metadata.applications.get_deployment(app, id)) {
-                let query = Query::Blob { digest: deployment.module_hash };
+                let query = Query::Blob { digest: deployment.module_hash, range: None };
                 let imports = match store.plan_read(query).execute()? {
                     ReadResult::Bytes(Some(module)) => list_guest_imports(&module).ok(),
                     _ => None,

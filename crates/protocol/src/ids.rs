@@ -196,6 +196,11 @@ impl Digest {
         Self(blake3::hash(content).into())
     }
 
+    /// Parses the result of `Display`.
+    pub fn from_hex(text: &str) -> Option<Self> {
+        blake3::Hash::from_hex(text).ok().map(|hash| Self(hash.into()))
+    }
+
     /// Returns the first four bytes, which stored outputs carry as a chain check.
     pub fn get_prefix(&self) -> [u8; 4] {
         [self.0[0], self.0[1], self.0[2], self.0[3]]

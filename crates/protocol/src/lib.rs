@@ -4,6 +4,7 @@ pub mod access;
 pub mod agent;
 pub mod archive;
 pub mod backup;
+pub mod blob;
 pub mod bulk;
 pub mod cluster;
 pub mod codec;

@@ -104,6 +104,12 @@ pub enum Request {
     /// Like `ShardRequest::DeliverMessages`, but a follower passes it to its leader and returns the
     /// response. For log nodes only.
     ForwardMessages(crate::relay::Delivery),
+    /// Since version 5. Returns `Blob` from the node's store, without consensus. For log nodes only.
+    ReadBlob {
+        digest: crate::Digest,
+        offset: u64,
+        length: u32,
+    },
 }
 
 /// The result of a successful [`Request`].
@@ -115,4 +121,5 @@ pub enum Response {
     Done,
     /// `None` if the leader's node has no archive.
     Backup(Option<Box<crate::backup::BackupStatus>>),
+    Blob(crate::blob::BlobRange),
 }

@@ -28,7 +28,7 @@ pub enum MetadataRequest {
         #[serde(default, with = "crate::version::optional_since_v4")]
         expected: Option<ExpectedState>,
     },
-    /// Returns `Deployment`. Shard leaders use it to install deployments.
+    /// Returns `Deployment`, whose module can be a [reference](crate::blob).
     GetDeployment { app: AppId, deployment: DeploymentId },
     /// Returns `AdminLog`.
     ReadAdminLog { from: u64, limit: u32 },
@@ -37,6 +37,9 @@ pub enum MetadataRequest {
     GetApplicationUpdate { app: AppId, deployment: DeploymentId, directive: DirectiveId },
     /// Returns `ChangeResult`, linearizably. Needs format version 4.
     GetChangeResult { change_id: u128 },
+    /// Returns `UploadOffset`. A [`Change::Deploy`] of `app` can then hold a [reference](crate::blob)
+    /// to the complete module, and fails with `NotFound` if the leader no longer has it. Needs format version 5.
+    UploadModule { app: String, range: crate::blob::BlobRange },
 }
 
 /// What the sender of a release or a directive knew of its application, so that a late request undoes
@@ -276,6 +279,8 @@ pub enum MetadataResponse {
     },
     /// `None` if the change had no expected state, has not succeeded, or is no longer remembered.
     ChangeResult(Option<ChangeResult>),
+    /// Where the next range starts. It is the size of a complete upload.
+    UploadOffset(u64),
 }
 
 /// What a retry of a successful change returns.

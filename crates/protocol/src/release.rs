@@ -169,6 +169,12 @@ impl<'a> Releases<'a> {
         &self.0[id.0 as usize - 1]
     }
 
+    /// Returns whether a deployment before `deployment` has its module.
+    pub fn repeats_module(&self, deployment: &Deployment) -> bool {
+        let mut earlier = self.0.iter().take_while(|other| other.id < deployment.id);
+        earlier.any(|other| other.module_hash == deployment.module_hash)
+    }
+
     pub fn list_after(self, id: DeploymentId) -> &'a [Deployment] {
         &self.0[id.0 as usize..]
     }

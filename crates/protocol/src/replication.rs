@@ -203,6 +203,13 @@ pub enum GroupMessage {
     RevokeTokens {
         token_hashes: Vec<Digest>,
     },
+    /// Since version 5. Asks a follower to fetch a blob that its leader has, and to answer `BlobStaged`.
+    StageBlob {
+        digest: crate::Digest,
+    },
+    BlobStaged {
+        digest: crate::Digest,
+    },
 }
 
 /// A message of the restart rule.
@@ -348,6 +355,13 @@ pub struct LogEntry {
     pub data: Bytes,
 }
 
+impl LogEntry {
+    /// Returns the blob that the entry names.
+    pub fn find_blob(&self) -> Option<crate::Digest> {
+        (self.kind == EntryKind::Blob).then(|| self.data[..].try_into().ok().map(crate::Digest))?
+    }
+}
+
 /// The discriminants are stored in the WAL.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub enum EntryKind {
@@ -357,6 +371,8 @@ pub enum EntryKind {
     Membership = 1,
     /// Makes every replica write a checkpoint at this index.
     Seal = 2,
+    /// Since version 5. The digest of a [blob](crate::blob), which every replica keeps from then on.
+    Blob = 3,
 }
 
 /// A replica fetches a peer's checkpoint, one request at a time.

@@ -40,8 +40,14 @@ pub enum ShardRequest {
         #[serde(default, with = "crate::version::since_v4")]
         after: Option<DeploymentId>,
     },
-    /// Returns the instrumented module as `Bytes`.
-    GetModule { app: AppId, deployment: DeploymentId },
+    /// Returns `ModuleRange` of the instrumented module, or all of it as `Bytes` if it is no blob.
+    GetModule {
+        app: AppId,
+        deployment: DeploymentId,
+        /// An offset and a length. `None` for all.
+        #[serde(default, with = "crate::version::optional_since_v5")]
+        range: Option<(u64, u32)>,
+    },
     /// Returns `Workloads` in index order from `start`: `limit` or 4,096 of them, and fewer at the end
     /// or at `max_bytes`.
     ListWorkloads {
@@ -254,6 +260,7 @@ pub enum ShardResponse {
     RedriveCounts(crate::metadata::RedriveSummary),
     Import(crate::import::ImportStatus),
     Deltas(crate::delta::DeltaBatch),
+    ModuleRange(crate::blob::BlobRange),
 }
 
 /// A workload's committed position and the nodes that serve it.

@@ -75,6 +75,18 @@ pub trait Consensus {
     /// applied at that index or [`Service::handle_leadership_change`] is called first.
     fn propose_entry(&mut self, data: Bytes) -> LogIndex;
 
+    /// Returns whether an applied entry names the [blob](tailfold_protocol::blob), so that every
+    /// replica and the backup keep it.
+    fn has_blob(&self, _digest: Digest) -> bool {
+        false
+    }
+
+    /// Like [`Self::has_blob`], and otherwise makes this leader stage the blob and propose that entry.
+    /// Repeat the call in each poll. `source` is a node that has the blob. Needs format version 5.
+    fn require_blob(&mut self, digest: Digest, _source: Option<NodeId>) -> bool {
+        self.has_blob(digest)
+    }
+
     /// Ends the leadership. [`Service::handle_leadership_change`] precedes any other call.
     fn step_down(&mut self);
 

@@ -99,7 +99,7 @@ pub fn check_request(
         ShardRequest::GetRedriveCounts { app, .. } => {
             authorize_application(map, session, Action::Administer, *app)
         }
-        ShardRequest::GetModule { app, deployment } => {
+        ShardRequest::GetModule { app, deployment, .. } => {
             authorize_application(map, session, Action::Audit, *app)?;
             check_replay_version(context, state, session, *app, *deployment)
         }

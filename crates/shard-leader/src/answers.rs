@@ -75,11 +75,11 @@ pub fn select_answer(
             let length = after.and_then(|_| find_page_length(&*newer)).unwrap_or(newer.len());
             ShardResponse::Deployments(newer[..length].to_vec())
         }
-        ShardRequest::GetModule { app, deployment } => {
+        ShardRequest::GetModule { app, deployment, range } => {
             let found = state.get_deployment(*app, *deployment).ok_or_else(|| {
                 Error::NotFound(format!("deployment {deployment} of application id {app}"))
             })?;
-            return Ok(Answer::Query(Query::Blob { digest: found.module_hash }));
+            return Ok(Answer::Query(Query::Blob { digest: found.module_hash, range: *range }));
         }
         ShardRequest::ListWorkloads { app, key_prefix, start, limit, search, max_bytes } => {
             Error::check_size("the search text", search.len(), MAX_KEY_BYTES)?;

@@ -1,15 +1,18 @@
 //! Copies deployments, directives, the retention and the active version from the metadata group into
 //! a shard's own log, and sends the shard's recovery reports the other way.
 
-use std::time::Duration;
+use std::{collections::BTreeMap, time::Duration};
 
 use tailfold_protocol::{
     AppId, ConnectionId, DeploymentId, DirectiveId, Error, GroupId, MonotonicTime, NodeId,
     RequestId, Role, Timestamp,
     backup::Period,
+    blob::{decode_reference, encode_reference},
     cluster::ClusterMap,
+    deployment::Deployment,
     message::{Message, Request, Response},
     metadata::{MetadataRequest, MetadataResponse},
+    release::Releases,
     restore_pause::RestorePhase,
     version::FormatVersion,
     wait::SLOWDOWN_RESOLUTION,
@@ -27,8 +30,18 @@ const FETCH_TIMEOUT: Duration = Duration::from_secs(2);
 const REPORT_INTERVAL: Duration = Duration::from_millis(200);
 const RETRY_INTERVAL: Duration = Duration::from_millis(20);
 
+/// A fetched deployment whose module is a blob.
+struct StagedDeployment {
+    deployment: Deployment,
+    /// The node that has sent it.
+    source: Option<NodeId>,
+    is_proposed: bool,
+}
+
 #[derive(Default)]
 pub struct ConfigurationSync {
+    /// Until each is applied. The updates of other applications do not wait for them.
+    staged_deployments: BTreeMap<AppId, StagedDeployment>,
     /// The connection of the fetch in progress.
     connection: Option<ConnectionId>,
     /// What that connection had received at the last poll.
@@ -87,6 +100,35 @@ impl ConfigurationSync {
         }
     }
 
+    /// Proposes each fetched deployment whose module the shard has.
+    fn propose_staged_deployments(
+        &mut self,
+        context: &mut Context<'_>,
+        state: &ShardState,
+        proposals: &mut Proposals,
+    ) {
+        self.staged_deployments
+            .retain(|app, staged| staged.deployment.id == state.get_latest_deployment(*app) + 1);
+        for (&app, StagedDeployment { deployment, source, is_proposed }) in
+            &mut self.staged_deployments
+        {
+            let earlier =
+                Releases(state.deployments.get(app.0 as usize).map_or(&[], Vec::as_slice));
+            if !*is_proposed
+                && (earlier.repeats_module(deployment)
+                    || context.consensus.require_blob(deployment.module_hash, *source))
+            {
+                let module = encode_reference(deployment.module_hash);
+                proposals.push_command(Command::Deploy {
+                    app,
+                    deployment: deployment.clone(),
+                    module,
+                });
+                *is_proposed = true;
+            }
+        }
+    }
+
     pub fn poll(
         &mut self,
         context: &mut Context<'_>,
@@ -132,6 +174,7 @@ impl ConfigurationSync {
         {
             proposals.push_command(Command::ReviewPauses { app });
         }
+        self.propose_staged_deployments(context, state, proposals);
         let versions = (map.version, state.history.get_rewind_time());
         let settlement = context.find_override_settlement().map(RecoveryReport::Settlement);
         if (self.synchronized_versions == versions && settlement.is_none())
@@ -144,21 +187,27 @@ impl ConfigurationSync {
         {
             if context.now.monotonic >= self.deadline.max(self.next_report_at) {
                 self.next_report_at = context.now.monotonic + REPORT_INTERVAL;
-                match report.build_request(store, map.version) {
+                match report.build_request(context, store) {
                     Ok(request) => self.start_fetch(context, request),
                     Err(error) => tracing::warn!(%error, "cannot restore a deployment"),
                 }
             }
             return Some(self.deadline.max(self.next_report_at));
         }
-        let missing = (0..).map(AppId).zip(&map.applications).find_map(|(app, application)| {
+        let applications = (0..).map(AppId).zip(&map.applications);
+        let mut unstaged =
+            applications.filter(|(app, _)| !self.staged_deployments.contains_key(app));
+        let missing = unstaged.find_map(|(app, application)| {
             let (deployment, directive) =
                 (state.get_latest_deployment(app), state.get_latest_directive(app));
             (deployment < application.latest_deployment || directive < application.latest_directive)
                 .then_some((app, deployment, directive))
         });
         let Some((app, deployment, directive)) = missing else {
-            (self.synchronized_versions, self.waiting_since) = (versions, None);
+            self.waiting_since = None;
+            if self.staged_deployments.is_empty() {
+                self.synchronized_versions = versions;
+            }
             return None;
         };
         // Requests need the application's entry in the map, also after a power loss of every node
@@ -175,7 +224,7 @@ impl ConfigurationSync {
         Some(self.deadline)
     }
 
-    /// Restarts the timeouts while a large module arrives.
+    /// Restarts the timeouts while a large module from before format version 5 arrives.
     fn record_progress(&mut self, context: &Context<'_>) {
         let received_bytes =
             self.connection.map_or(0, |connection| context.network.get_received_bytes(connection));
@@ -256,6 +305,16 @@ impl ConfigurationSync {
             self.waiting_since = None;
         }
         match result {
+            Ok(Response::Metadata(MetadataResponse::Deployment { app, deployment, module }))
+                if decode_reference(&module).is_some() =>
+            {
+                let staged = StagedDeployment {
+                    deployment: *deployment,
+                    source: self.asked_node,
+                    is_proposed: false,
+                };
+                self.staged_deployments.insert(app, staged);
+            }
             Ok(Response::Metadata(MetadataResponse::Deployment { app, deployment, module })) => {
                 self.proposed_update = self.fetched_update;
                 proposals.push_command(Command::Deploy { app, deployment: *deployment, module });

@@ -275,6 +275,7 @@ fn convert_result(result: ReadResult) -> Result<ShardResponse, Error> {
         ReadResult::Bytes(bytes) => ShardResponse::Bytes(
             bytes.ok_or_else(|| Error::NotFound("the chunk or module".into()))?,
         ),
+        ReadResult::BlobRange(range) => ShardResponse::ModuleRange(range),
         ReadResult::SequencedOutputs(_) => unreachable!("only subscriptions read by sequence"),
     })
 }

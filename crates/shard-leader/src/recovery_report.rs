@@ -7,6 +7,7 @@ use tailfold_protocol::{
     deployment::Deployment,
     metadata::{Change, LostDirective, MetadataRequest},
 };
+use tailfold_service::Context;
 use tailfold_shard_state::ShardState;
 use tailfold_storage::{GroupStore, Query, ReadResult};
 use xxhash_rust::xxh3::xxh3_128_with_seed;
@@ -61,11 +62,11 @@ impl<'a> RecoveryReport<'a> {
         })
     }
 
-    /// Reads a deployment's module from the local disk, on the calling thread.
+    /// Reads a deployment's module from the local disk, on the calling thread, unless it is a blob.
     pub fn build_request(
         self,
+        context: &Context<'_>,
         store: &GroupStore,
-        map_version: u64,
     ) -> Result<MetadataRequest, Error> {
         let change = match self {
             Self::Epoch(shard, time) => Change::RecordRecovery { shard, time },
@@ -75,15 +76,19 @@ impl<'a> RecoveryReport<'a> {
             }
             Self::Deployment(app, deployment) => {
                 let digest = deployment.module_hash;
-                let ReadResult::Bytes(Some(module)) =
-                    store.plan_read(Query::Blob { digest }).execute()?
-                else {
+                let module = if context.consensus.has_blob(digest) {
+                    tailfold_protocol::blob::encode_reference(digest)
+                } else if let ReadResult::Bytes(Some(module)) =
+                    store.plan_read(Query::Blob { digest, range: None }).execute()?
+                {
+                    module
+                } else {
                     return Err(Error::NotFound(format!("module {digest}")));
                 };
                 Change::RestoreDeployment { app, deployment: deployment.clone().into(), module }
             }
         };
-        let change_id = xxh3_128_with_seed(&encode_value(&change), map_version);
+        let change_id = xxh3_128_with_seed(&encode_value(&change), context.cluster_map.version);
         Ok(MetadataRequest::Change {
             change_id,
             actor: None,

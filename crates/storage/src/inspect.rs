@@ -110,6 +110,14 @@ pub fn inspect_store(
     })
 }
 
+/// Returns the checkpoint of the manifest in `path`.
+pub fn read_stored_checkpoint(
+    file_system: &dyn FileSystem,
+    path: &Path,
+) -> Result<Option<crate::Checkpoint>, StorageError> {
+    Ok(Manifest::read(file_system, path)?.checkpoint)
+}
+
 fn describe_segment(segment: &Segment) -> FileReport {
     let root = SegmentReader::new(segment, Access::LocalQuery).read_root();
     let count_records = |stream| {

@@ -2,6 +2,7 @@
 //! replicated group. All I/O goes through [`fs::FileSystem`] and [`Archive`].
 
 mod archive;
+mod blob_store;
 mod cache;
 mod config;
 mod download;
@@ -31,11 +32,12 @@ pub use archive::{
     Archive, ArchiveOpener, BackupContents, MemoryArchive, OBJECT_PIECE_BYTES, ObjectStores,
     ObjectUpdate, SourceArchive, Sources,
 };
+pub use blob_store::{BLOB_DIRECTORY, BlobHandle, BlobStore, get_blob_object_name};
 pub use config::StoreConfig;
 pub use download::ImportStep;
 pub use error::StorageError;
 pub use file::STORE_FORMAT_VERSION;
-pub use inspect::{FileReport, StoreReport, inspect_store};
+pub use inspect::{FileReport, StoreReport, inspect_store, read_stored_checkpoint};
 pub use keys::KeyRecord;
 pub use manifest::{Checkpoint, ExpiredObject};
 pub use manual_executor::ManualExecutor;

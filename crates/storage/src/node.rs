@@ -1,11 +1,11 @@
 //! The resources that the group stores of one node share.
 
-use std::{path::Path, sync::Arc};
+use std::{path::Path, sync::Arc, task::Waker};
 
 use tailfold_protocol::{archive::ArchiveConfig, bulk::BulkBudget};
 
 use crate::{
-    StorageError, StoreConfig,
+    BLOB_DIRECTORY, BlobStore, StorageError, StoreConfig,
     archive::{Archive, ArchiveIdentity, ArchiveOpener, BackupContents, Sources},
     cache::Cache,
     fs::FileSystem,
@@ -29,6 +29,7 @@ pub struct Storage {
     pub(crate) sources: Option<Arc<Sources>>,
     pub(crate) backup: Option<Arc<dyn BackupContents>>,
     pub(crate) space_reserve: Option<Arc<crate::space_reserve::SpaceReserve>>,
+    pub(crate) blobs: Arc<BlobStore>,
     pub(crate) cache: Arc<Cache>,
     pub(crate) memtable_pools: Arc<MemtablePools>,
     pub(crate) key_filter_quota: Arc<Quota>,
@@ -40,6 +41,7 @@ impl Storage {
     pub fn new(config: StoreConfig, file_system: Arc<dyn FileSystem>) -> Self {
         assert!(config.merge_fan_in >= 2, "merge_fan_in={}", config.merge_fan_in);
         Self {
+            blobs: BlobStore::new(file_system.clone(), BLOB_DIRECTORY.as_ref(), Vec::new()).into(),
             file_system,
             archive: None,
             probe_archive: None,
@@ -65,6 +67,22 @@ impl Storage {
     /// Returns the node's budget for I/O that no live commit waits for.
     pub fn get_bulk_budget(&self) -> &Arc<BulkBudget> {
         &self.bulk_budget
+    }
+
+    /// Uses the blobs of `data_directory`. `wakers` learn when one is needed and when it arrives. Blocks.
+    pub fn open_blobs(
+        self,
+        data_directory: &Path,
+        wakers: Vec<Waker>,
+    ) -> Result<Self, StorageError> {
+        let path = data_directory.join(BLOB_DIRECTORY);
+        let blobs = BlobStore::new(self.file_system.clone(), &path, wakers);
+        blobs.load_names()?;
+        Ok(Self { blobs: blobs.into(), ..self })
+    }
+
+    pub fn get_blobs(&self) -> &Arc<BlobStore> {
+        &self.blobs
     }
 
     pub fn has_archive(&self) -> bool {

@@ -38,8 +38,8 @@ pub enum Query {
     /// Returns `Bytes`; `None` at or past the tail. Fails with `Trimmed` if the chunk's snapshot
     /// was thinned or trimmed.
     Chunk { workload: WorkloadIndex, offset: ChunkOffset },
-    /// Returns `Bytes`.
-    Blob { digest: Digest },
+    /// Returns `Bytes`, or `BlobRange` for the offset and the length `range` of a blob of the node.
+    Blob { digest: Digest, range: Option<(u64, u32)> },
     /// Returns `SequencedOutputs`: the outputs of all workloads in sequence order, without gaps.
     OutputsBySequence { from: OutputSequence, limit: u32 },
     /// Returns `UnexpiredOffset`: the first offset at or after `from` that `expiry` does not cover.
@@ -90,6 +90,7 @@ pub enum ReadResult {
     SequencedOutputs(SequencedOutputBatch),
     UnexpiredOffset(u64),
     Deltas(DeltaBatch),
+    BlobRange(tailfold_protocol::blob::BlobRange),
 }
 
 impl ReadResult {
@@ -101,6 +102,7 @@ impl ReadResult {
             | Self::Outputs(OutputBatch(bytes))
             | Self::SequencedOutputs(SequencedOutputBatch(bytes)) => bytes.len(),
             Self::Bytes(Some(bytes)) => bytes.len(),
+            Self::BlobRange(range) => range.data.len(),
             Self::Offset(_) | Self::UnexpiredOffset(_) | Self::Snapshot(_) | Self::Bytes(None) => 0,
         }
     }

@@ -9,7 +9,7 @@ use std::collections::BTreeMap;
 
 use tailfold_protocol::{
     AppId, ConnectionId, Digest, Error, MonotonicTime, RequestId, Term, WorkloadIndex,
-    agent::AgentMessage, machine::Network, message::Response, shard::ShardResponse, step::Position,
+    agent::AgentMessage, machine::Network, message::Response, step::Position,
     time::select_earliest,
 };
 
@@ -162,29 +162,25 @@ impl Shard {
         result: Result<Response, Error>,
     ) {
         let (mut scope, slots, queues) = self.enter_scope(environment);
-        let result = result.and_then(|response| match response {
-            Response::Shard(ShardResponse::Bytes(bytes)) => Ok(bytes),
-            _ => Err(Error::InvalidRequest("expected a response with bytes".into())),
-        });
-        match (scope.fetcher.take_resource(id), result) {
-            (Some(Resource::Module { app, deployment }), Ok(module)) => {
+        let Some(response) = scope.fetcher.handle_response(scope.now, id, result) else { return };
+        match response {
+            (Resource::Module { app, deployment }, Ok(module)) => {
                 if let Some((deployment, _)) = scope.catalog.get(&(app, deployment)) {
                     scope.host.compile_module(deployment.clone(), module);
                 }
             }
-            (Some(resource @ Resource::Module { .. }), Err(error)) => {
+            (resource @ Resource::Module { .. }, Err(error)) => {
                 tracing::debug!(shard = %scope.port.shard, ?resource, %error, "cannot read a module");
                 scope.fetcher.request_resource(resource);
                 self.reset_bulk(environment);
             }
-            (Some(Resource::Chunk { workload, offset, .. }), result) => {
+            (Resource::Chunk { workload, offset, .. }, result) => {
                 if let Some(slot) = slots.find_slot(workload)
                     && slot.handle_chunk(&mut scope, offset, result)
                 {
                     queues.mark_runnable(slot);
                 }
             }
-            (None, _) => {}
         }
     }
 

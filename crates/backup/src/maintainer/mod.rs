@@ -211,6 +211,10 @@ impl Maintenance {
                         .registration
                         .filter(|_| store.get_group() == GroupId::METADATA)
                         .cloned(),
+                    blob_digests: match store.get_group() {
+                        GroupId::METADATA => tick.blob_digests.clone(),
+                        _ => Arc::default(),
+                    },
                     restore_window,
                     first_batch: self.mark.map_or(0, |mark| mark.batch_number),
                     verification_time: self.verification_time.unwrap_or_default(),

@@ -80,6 +80,7 @@ impl Leader {
             clock_time: time,
             override_count: 0,
             history_origin: Default::default(),
+            blob_digests: &Arc::default(),
             first_entry_time: None,
             restore_window: Duration::from_hours(1),
             shard_count: 1,

@@ -10,7 +10,7 @@ use std::{
 };
 
 use tailfold_protocol::{
-    Timestamp,
+    Digest, Timestamp,
     backup::{DamagedObject, MAX_DAMAGED_OBJECT_COUNT, Period, Verification},
     machine::JobClass,
 };
@@ -105,6 +105,8 @@ pub(super) struct JobArguments {
     pub shard_count: u32,
     /// Only the metadata group has one.
     pub registration: Option<Arc<Registration>>,
+    /// The stored blobs that this group verifies. The metadata group names those of all.
+    pub blob_digests: Arc<[Digest]>,
     pub restore_window: Duration,
     /// For [`CheckpointRef::first_batch`].
     pub first_batch: u64,
@@ -196,7 +198,9 @@ impl Worker {
                     let time = pass.result.started_at;
                     time < arguments.verification_time && Some(time) != self.requested_pass_time
                 });
-                let pass = self.verifier.get_or_insert_with(|| Verifier::new(arguments.batch));
+                let pass = self
+                    .verifier
+                    .get_or_insert_with(|| Verifier::new(arguments.batch, &arguments.blob_digests));
                 self.requested_pass_time = Some(pass.result.started_at);
                 self.verify_objects(context, arguments, BYTES_PER_JOB)?;
             }
@@ -304,7 +308,9 @@ impl Worker {
     ) -> Result<u64, StorageError> {
         let report = &mut self.report;
         let index = &report.index.expect("a pass starts after the index is written");
-        let verifier = self.verifier.get_or_insert_with(|| Verifier::new(arguments.batch));
+        let verifier = self
+            .verifier
+            .get_or_insert_with(|| Verifier::new(arguments.batch, &arguments.blob_digests));
         let context = VerificationContext {
             chain: context.get_chain(),
             index,

@@ -10,11 +10,12 @@ use anyhow::{anyhow, ensure};
 use indicatif::HumanBytes;
 use serde::Serialize;
 use tailfold_log::{
-    DirectoryPair, WAL_DIRECTORY, get_group_directory, list_stored_groups, list_wal_replicas,
+    DirectoryPair, WAL_DIRECTORY, get_group_directory, list_named_blobs, list_stored_groups,
+    list_wal_replicas,
 };
-use tailfold_protocol::{GroupId, LogIndex};
+use tailfold_protocol::{Digest, GroupId, LogIndex};
 use tailfold_storage::{
-    FileReport, StoreReport,
+    BLOB_DIRECTORY, BlobStore, FileReport, StoreReport,
     fs::OsFileSystem,
     inspect_store,
     wal::{WalFileSummary, inspect_wal},
@@ -51,7 +52,15 @@ struct Report {
     /// The last frame of the WAL is torn or damaged.
     has_ambiguous_wal_tail: bool,
     groups: Vec<GroupReport>,
+    /// The modules that the groups share.
+    blobs: Vec<BlobReport>,
     errors: Vec<String>,
+}
+
+#[derive(Serialize)]
+struct BlobReport {
+    digest: Digest,
+    size_bytes: u64,
 }
 
 #[derive(Serialize)]
@@ -118,6 +127,14 @@ pub fn run_command(arguments: Arguments) -> anyhow::Result<()> {
             Err(error) => report.errors.push(error.to_string()),
         }
     }
+    let blobs =
+        BlobStore::new(Arc::new(OsFileSystem), &data_directory.join(BLOB_DIRECTORY), Vec::new());
+    for digest in list_named_blobs(&OsFileSystem, data_directory, &recovery)? {
+        match inspect_blob(&blobs, digest, arguments.verify) {
+            Ok(blob) => report.blobs.push(blob),
+            Err(error) => report.errors.push(error.to_string()),
+        }
+    }
     progress.finish_and_clear();
 
     arguments
@@ -129,6 +146,20 @@ pub fn run_command(arguments: Arguments) -> anyhow::Result<()> {
         report.errors.len()
     );
     Ok(())
+}
+
+fn inspect_blob(
+    blobs: &BlobStore,
+    digest: Digest,
+    should_verify: bool,
+) -> anyhow::Result<BlobReport> {
+    let path = blobs.get_path(digest);
+    let size_bytes =
+        path.metadata().map_err(|error| anyhow!("{} is missing: {error}", path.display()))?.len();
+    if should_verify {
+        blobs.verify_blob(&blobs.acquire_blob(digest, None))?;
+    }
+    Ok(BlobReport { digest, size_bytes })
 }
 
 /// Returns each selected group and the name of its directory.
@@ -154,8 +185,13 @@ fn format_report(report: &Report, should_list_files: bool) -> String {
     let wal_bytes = report.wal_files.iter().map(|file| file.size_bytes).sum();
     let tail =
         if report.has_ambiguous_wal_tail { "; its last frame is torn or damaged" } else { "" };
-    let mut text =
-        format!("WAL: {} files, {}{tail}\n\n", report.wal_files.len(), HumanBytes(wal_bytes));
+    let blob_bytes = HumanBytes(report.blobs.iter().map(|blob| blob.size_bytes).sum());
+    let mut text = format!(
+        "WAL: {} files, {}{tail}\nShared modules: {} files, {blob_bytes}\n\n",
+        report.wal_files.len(),
+        HumanBytes(wal_bytes),
+        report.blobs.len()
+    );
     let header = [
         "GROUP",
         "CHECKPOINT",

@@ -395,6 +395,9 @@ impl Fetcher {
                 Stage::AwaitingPiece(import, piece, Vec::with_capacity(size_bytes as usize))
             }
             ImportStep::Complete if replica.needs_replacement() => {
+                if !replica.prepare_import(import.get_checkpoint(), fetch.source) {
+                    return Stage::Ready(import);
+                }
                 let load = move || load_workloads(import);
                 Stage::Loading(PendingJob::spawn(&*lane.executor, JobClass::Foreground, load))
             }

@@ -12,6 +12,7 @@
 //!
 //! A lane that fails stops at once and sends nothing more.
 
+mod blobs;
 mod bulk_traffic;
 mod copy_pacing;
 mod exports;
@@ -55,6 +56,8 @@ pub struct Lane {
     hosting: Hosting,
     fetcher: Fetcher,
     exports: Exports,
+    /// Only the metadata lane polls them.
+    blobs: blobs::BlobTasks,
     bulk_traffic: bulk_traffic::BulkTraffic,
     tasks: NodeTasks,
     controller: Controller,
@@ -95,6 +98,10 @@ impl Lane {
         let export_deadline = self.exports.poll(&self.state.info, network, &self.replicas);
         let fetch_deadline =
             self.fetcher.poll(&mut self.state.lend_io(network), &mut self.replicas)?;
+        let blob_deadline = match self.state.info.is_assigned(GroupId::METADATA) {
+            true => self.blobs.poll(&self.state.info, &self.state.peers, network)?,
+            false => None,
+        };
         let leader_deadline = self.poll_services(network, true)?;
         let replication_deadline = self.flush_output(network);
         self.state.info.has_election = self.replicas.values().any(Replica::is_in_election);
@@ -112,6 +119,7 @@ impl Lane {
             failure_deadline,
             export_deadline,
             fetch_deadline,
+            blob_deadline,
             leader_deadline,
             replication_deadline,
             follower_deadline,

@@ -12,7 +12,7 @@ use tailfold_protocol::{
     message::{Message, Request, Response},
     replication::{GroupMessage, LaneStatus, ReplicationMessage},
 };
-use tailfold_service::Session;
+use tailfold_service::{Requester, Session};
 
 use super::{
     Lane,
@@ -59,6 +59,7 @@ impl Lane {
         self.versions.record_disconnection(connection);
         self.exports.remove_export(connection);
         self.fetcher.handle_disconnection(connection);
+        self.blobs.fetcher.handle_disconnection(self.state.info.now.monotonic, connection);
         let peer = self.state.peers.handle_disconnection(connection);
         for replica in self.replicas.values_mut() {
             match peer {
@@ -122,11 +123,20 @@ impl Lane {
             (Message::Request { id, group, request }, _) => {
                 self.route_request(network, session, id, group, request);
             }
-            (message @ Message::Response { .. }, _) => {
-                if let Some(group) = sessions.get_owner(connection) {
-                    self.deliver_to_service(network, group, session, message);
-                }
-            }
+            (Message::Response { id, result }, _) => match sessions.get_owner(connection) {
+                Some(group) => self.deliver_to_service(
+                    network,
+                    group,
+                    session,
+                    Message::Response { id, result },
+                ),
+                None => self.blobs.fetcher.handle_response(
+                    &self.state.info,
+                    network,
+                    connection,
+                    result,
+                ),
+            },
             (Message::Authenticate(token), _) => {
                 sessions.set_token_hash(connection, token.compute_hash());
             }
@@ -277,6 +287,19 @@ impl Lane {
                 );
                 authorization.map(|()| Response::LaneStatus(self.build_lane_status(network)))
             }
+            Request::ReadBlob { digest, offset, length } => {
+                let lane = &self.state.info;
+                if session.peer.role == Role::Log
+                    && !lane.map.removed_nodes.contains(&session.peer)
+                    && lane.is_assigned(GroupId::METADATA)
+                {
+                    let requester = Requester { connection: session.connection, id };
+                    return self.blobs.start_read(lane, requester, digest, (offset, length));
+                }
+                Err(Error::PermissionDenied(
+                    "only log nodes read blobs, from the metadata lane".into(),
+                ))
+            }
             Request::ForceConfirm => {
                 let replica = self.find_replica_to_override(session, group);
                 replica.and_then(Replica::force_confirmation).map(|()| Response::Done)
@@ -359,7 +382,8 @@ impl Lane {
         let connections =
             self.state.peers.list_links().chain(self.state.sessions.list_log_node_connections());
         LaneStatus {
-            queued_bytes: connections.map(|id| network.get_queued_bytes(id) as u64).sum(),
+            queued_bytes: connections.map(|id| network.get_queued_bytes(id) as u64).sum::<u64>()
+                + self.blobs.fetcher.count_remaining_bytes(),
             has_failed_data_disk: self.has_failed_data_disk()
                 || self.replicas.values().any(Replica::has_stalled_store),
             degradations: self.state.peers.monitor.list_degradations(),

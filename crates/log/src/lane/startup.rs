@@ -70,6 +70,7 @@ impl Lane {
             fetcher: Default::default(),
             exports: Default::default(),
             bulk_traffic: Default::default(),
+            blobs: Default::default(),
             tasks: Default::default(),
             controller: Default::default(),
             versions: Default::default(),

@@ -1,12 +1,12 @@
 //! Connects a replica to its [`tailfold_backup::GroupBackup`].
 
-use std::time::Duration;
+use std::{sync::Arc, time::Duration};
 
 use tailfold_backup::{BackupTick, GroupBackup, StampedEntry};
 use tailfold_consensus::RaftNode;
 use tailfold_health::PeerView;
 use tailfold_protocol::{
-    Error, GroupId, LogIndex, MonotonicTime, NodeId,
+    Digest, Error, GroupId, LogIndex, MonotonicTime, NodeId,
     backup::{BackupRequest, BackupStatus},
     replication::LogEntry,
 };
@@ -64,6 +64,7 @@ impl ReplicaBackup {
         lane: &LaneInfo,
         peers: &Peers,
         service: &mut dyn Service,
+        blob_digests: &Arc<[Digest]>,
     ) -> Option<LogIndex> {
         if !lane.node.storage.has_archive() {
             self.share_file_copies(raft, lane, peers, service);
@@ -88,6 +89,7 @@ impl ReplicaBackup {
         let readings = ClockReadings::read_clocks(raft.get_membership(), peers, lane.now);
         let tick = BackupTick {
             are_followers_current: raft.list_followers().all(|follower| follower.is_caught_up),
+            blob_digests,
             has_peer_seen_marker,
             restore_window: self.restore_window,
             is_leader_failing: raft

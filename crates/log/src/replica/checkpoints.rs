@@ -7,14 +7,15 @@
 //! - A leader can apply entries that its own WAL lacks, but seals none of them.
 //! - Raft learns of a peer's checkpoint only once it is durable. Until then the old log stays.
 
+use std::sync::Arc;
+
 use bytes::Bytes;
 use tailfold_consensus::RaftNode;
 use tailfold_health::TICKS_PER_SECOND;
 use tailfold_protocol::{
-    GroupId, LogIndex, MonotonicTime,
+    Digest, GroupId, LogIndex, MonotonicTime,
     codec::DecodeError,
     replication::{EntryKind, GroupMessage, LogPosition},
-    version::FormatVersion,
 };
 use tailfold_service::Service;
 use tailfold_storage::{Checkpoint, CheckpointExport, GroupStore};
@@ -33,8 +34,8 @@ const REWRITE_DELAY_TICKS: u64 = 3 * TICKS_PER_SECOND;
 
 pub struct Checkpoints {
     group: GroupId,
-    /// Of the cluster, at the last tick.
-    active_version: FormatVersion,
+    /// Named by the applied entries, in ascending order.
+    pub blob_digests: Arc<[Digest]>,
     tick_count: u64,
     sealed_index: LogIndex,
     sealed_at: MonotonicTime,
@@ -60,14 +61,14 @@ pub struct Checkpoints {
 impl Checkpoints {
     pub fn new(
         group: GroupId,
-        active_version: FormatVersion,
+        blob_digests: Arc<[Digest]>,
         sealed_index: LogIndex,
         now: MonotonicTime,
         decode_failure: Option<String>,
     ) -> Self {
         Self {
             group,
-            active_version,
+            blob_digests,
             tick_count: 0,
             sealed_index,
             sealed_at: now,
@@ -138,10 +139,11 @@ impl Checkpoints {
         checkpoint: &Checkpoint,
         decode_failure: Option<String>,
     ) -> Result<(), NodeError> {
-        let installing = Some(decode_checkpoint(self.group, checkpoint)?);
+        let (position, state) = decode_checkpoint(self.group, checkpoint)?;
+        let blob_digests = state.blob_digests.as_slice().into();
         *self = Self {
-            installing,
-            ..Self::new(self.group, self.active_version, checkpoint.index, now, decode_failure)
+            installing: Some((position, state)),
+            ..Self::new(self.group, blob_digests, checkpoint.index, now, decode_failure)
         };
         Ok(())
     }
@@ -155,12 +157,12 @@ impl Checkpoints {
     ) {
         assert!(raft.is_applied_index_durable(), "the WAL lacks entry {index} of its checkpoint");
         self.due_seal = None;
-        let term_starts = match self.active_version >= FormatVersion::V3 {
-            true => raft.get_log().list_term_starts(index),
-            false => Vec::new(),
+        let consensus_state = ConsensusState {
+            membership: raft.get_applied_membership().clone(),
+            term_starts: raft.get_log().list_term_starts(index),
+            blob_digests: self.blob_digests.to_vec(),
         };
-        let membership = raft.get_applied_membership().clone();
-        let consensus_state = encode_versioned(&ConsensusState { membership, term_starts }).into();
+        let consensus_state = encode_versioned(&consensus_state).into();
         let service_state = service.encode_state().into();
         service.get_store().seal(Checkpoint { index, term, consensus_state, service_state });
         (self.sealed_index, self.sealed_at) = (index, now);
@@ -219,7 +221,7 @@ impl Checkpoints {
         lane: &LaneInfo,
         peers: &mut Peers,
     ) {
-        (self.tick_count, self.active_version) = (self.tick_count + 1, lane.map.active_version);
+        self.tick_count += 1;
         if let Some(conflict_index) = raft.get_conflict_index() {
             return self.seal_conflicting_history(
                 raft,
@@ -264,7 +266,7 @@ impl Checkpoints {
         let deadline = store.poll(lane.now.monotonic)?;
         let durable_index = store.get_durable_index();
         let installing = &mut self.installing;
-        if let Some((position, ConsensusState { membership, term_starts })) =
+        if let Some((position, ConsensusState { membership, term_starts, .. })) =
             installing.take_if(|(position, _)| position.index <= durable_index)
         {
             tracing::info!(group = %self.group, index = %position.index, "installed a checkpoint");

@@ -5,6 +5,7 @@
 
 mod apply_pacing;
 mod backup;
+mod blobs;
 mod checkpoints;
 mod clock;
 mod clock_readings;
@@ -38,11 +39,12 @@ use tailfold_protocol::{
 };
 use tailfold_service::{Context, Service};
 use tailfold_shard_state::WorkloadTable;
-use tailfold_storage::{CheckpointExport, GroupStore, LoadedImport, StorageError};
+use tailfold_storage::{Checkpoint, CheckpointExport, GroupStore, LoadedImport, StorageError};
 
 use self::{
     apply_pacing::ApplyPacing,
     backup::ReplicaBackup,
+    blobs::ReplicaBlobs,
     checkpoints::Checkpoints,
     clock_readings::ClockReadings,
     first_election::FirstElection,
@@ -58,7 +60,10 @@ use self::{
 pub use self::{
     clock::TimeReference,
     hard_state::{INITIAL_POSITION, StoredGroup},
-    recovery::{OpenedStore, StoredReplica, build_initial_membership, open_store, recover_log},
+    recovery::{
+        ConsensusState, OpenedStore, StoredReplica, build_initial_membership,
+        list_checkpoint_blobs, open_store, recover_log,
+    },
 };
 use crate::{
     lane_io::{LaneInfo, Peers, ServiceIo, WriteQueue},
@@ -114,14 +119,18 @@ impl Replica {
             opened.store,
             opened.checkpoint.as_ref(),
         );
+        let blob_digests =
+            opened.checkpoint.as_ref().map(list_checkpoint_blobs).unwrap_or_default();
+        let blobs =
+            ReplicaBlobs::new(group, lane.node.storage.get_blobs().clone(), &raft, &blob_digests);
         Ok(Self {
             group,
-            host: ServiceHost::new(group, service),
+            host: ServiceHost::new(group, service, blobs),
             apply_pacing: ApplyPacing::default(),
             apply_stall: ApplyStall::default(),
             checkpoints: Checkpoints::new(
                 group,
-                lane.map.active_version,
+                blob_digests.into(),
                 raft.get_applied_index(),
                 lane.now.monotonic,
                 decode_failure,
@@ -210,6 +219,12 @@ impl Replica {
                     peers.queue_message(peer, self.group, self.build_removal_notice());
                 }
             }
+            &GroupMessage::StageBlob { digest } => {
+                return self.host.blobs.handle_announcement(lane.now.monotonic, peer, digest);
+            }
+            &GroupMessage::BlobStaged { digest } => {
+                return self.host.blobs.handle_staged_blob(peer, digest);
+            }
             &GroupMessage::RequestSeal { index } => {
                 self.checkpoints.propose_seal(&mut self.raft, index)
             }
@@ -244,10 +259,11 @@ impl Replica {
         if indicates_lag(&message.body) {
             lane.node.record_lag(lane.now.monotonic);
         }
+        let lacks_blob = self.host.blobs.must_defer_appends(message);
         self.raft.set_follower_status(FollowerStatus {
             can_lead: self.can_campaign(lane)
                 && self.raft.get_unapplied_bytes() <= MAX_UNAPPLIED_BYTES_TO_LEAD,
-            is_backlogged: self.is_backlogged(lane),
+            is_backlogged: lacks_blob || self.is_backlogged(lane),
         });
         true
     }
@@ -319,6 +335,7 @@ impl Replica {
             lane.node.publish_report(self.group, report);
         }
         self.apply_pacing.tick();
+        self.host.blobs.tick(&self.raft, lane.now.monotonic);
         self.apply_stall.tick(&self.raft);
         self.store_health.tick(
             self.host.get_store(),
@@ -333,7 +350,8 @@ impl Replica {
         self.tick_leadership(lane, peers);
         let service = self.host.get_service();
         self.checkpoints.tick(&mut self.raft, service, lane, peers);
-        if let Some(index) = self.backup.tick(&self.raft, lane, peers, service) {
+        let blob_digests = &self.checkpoints.blob_digests;
+        if let Some(index) = self.backup.tick(&self.raft, lane, peers, service, blob_digests) {
             self.checkpoints.propose_seal(&mut self.raft, index);
         }
         let is_preferred =
@@ -488,6 +506,13 @@ impl Replica {
                 tracing::debug!(group = %self.group, ?membership, "applying a membership");
                 self.membership.record_change();
             }
+            EntryKind::Blob => {
+                entry
+                    .find_blob()
+                    .into_iter()
+                    .for_each(|digest| self.host.blobs.record_applied_blob(digest));
+                self.checkpoints.blob_digests = self.host.blobs.list_applied_digests();
+            }
             EntryKind::Command | EntryKind::Seal => {}
         }
         self.raft.advance_applied_index(index);
@@ -534,6 +559,11 @@ impl Replica {
         Some(export)
     }
 
+    /// Fetches the blobs that the `checkpoint` of `source` names. Returns whether the node has them.
+    pub fn prepare_import(&mut self, checkpoint: &Checkpoint, source: NodeId) -> bool {
+        self.host.blobs.prepare_import(&list_checkpoint_blobs(checkpoint), source)
+    }
+
     /// Replaces the service's state. Returns false if the import is no longer needed.
     pub fn install_import(
         &mut self,
@@ -547,6 +577,7 @@ impl Replica {
             return Ok(false);
         }
         self.host.close_service(&mut self.raft, io);
+        self.host.blobs.install_import(&list_checkpoint_blobs(import.get_checkpoint()));
         let (lane, mut result) = (io.lane, Ok(()));
         self.host.replace_service(|mut store| {
             let checkpoint = store.install_checkpoint(import);
@@ -644,6 +675,7 @@ impl Replica {
             raft,
             apply_stall,
             checkpoints,
+            blob_damage: host.blobs.describe_damage(),
             store: host.get_store(),
             is_catching_up,
         }
@@ -684,6 +716,7 @@ impl Replica {
         if !self.raft.get_membership().learners.is_empty() {
             self.membership.advance_membership(&mut self.raft, lane, peers);
         }
+        self.host.blobs.poll(&mut self.raft, lane.now.monotonic, peers);
         let output = self.raft.take_output(writes.get_write_sequence());
         if let Some(write) = output.write {
             queue_write(writes, self.group, write);

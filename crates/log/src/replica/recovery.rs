@@ -9,7 +9,7 @@ use serde::{Deserialize, Serialize};
 use tailfold_consensus::{HardState, LogTail, Mark, RaftNode, Startup};
 use tailfold_metadata::Metadata;
 use tailfold_protocol::{
-    GroupId, LogIndex,
+    Digest, GroupId, LogIndex,
     machine::Executor,
     replication::{EntryKind, LogEntry, LogPosition, Membership, MembershipVersion, ReplicaId},
 };
@@ -82,14 +82,23 @@ pub(super) fn restore_service(
     }
 }
 
-/// Raft's part of a checkpoint. Without `term_starts`, its encoding is that of the membership.
+/// The log's part of a checkpoint.
 #[derive(Serialize, Deserialize)]
-pub(super) struct ConsensusState {
+pub struct ConsensusState {
     pub membership: Membership,
     /// They let a leader that has restarted prove to a lagging follower that its last entries are
     /// committed. Those can be the only intact copy.
     #[serde(default, with = "tailfold_protocol::version::since_v3")]
     pub term_starts: Vec<LogPosition>,
+    /// Named by the entries up to the checkpoint, in ascending order.
+    #[serde(default, with = "tailfold_protocol::version::since_v5")]
+    pub blob_digests: Vec<Digest>,
+}
+
+/// Returns no digests for a checkpoint that does not decode, which no replica can use.
+pub fn list_checkpoint_blobs(checkpoint: &Checkpoint) -> Vec<Digest> {
+    let state = decode_versioned::<ConsensusState>(&checkpoint.consensus_state, String::new);
+    state.map(|state| state.blob_digests).unwrap_or_default()
 }
 
 pub(super) fn decode_checkpoint(
@@ -129,7 +138,7 @@ pub fn recover_log(
         return None;
     }
     let convert_entry = |entry: Entry| {
-        let kinds = [EntryKind::Command, EntryKind::Membership, EntryKind::Seal];
+        let kinds = [EntryKind::Command, EntryKind::Membership, EntryKind::Seal, EntryKind::Blob];
         let kind = kinds.into_iter().find(|kind| *kind as u8 == entry.kind)?;
         Some(LogEntry { term: entry.term, kind, data: entry.data })
     };

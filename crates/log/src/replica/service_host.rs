@@ -6,19 +6,20 @@ use bytes::Bytes;
 use tailfold_consensus::RaftNode;
 use tailfold_health::{CommitTimer, PeerView, ProposalInterval};
 use tailfold_protocol::{
-    GroupId, LogIndex, MonotonicTime, NodeId, Now, Term, Timestamp,
+    Digest, GroupId, LogIndex, MonotonicTime, NodeId, Now, Term, Timestamp,
     backup::Period,
     replication::{EntryKind, NodeHealth, ReplicaId},
 };
 use tailfold_service::{Consensus, Context, Service};
 use tailfold_storage::{GroupStore, StorageError};
 
-use super::{clock::GroupClock, clock_readings::ClockReadings};
+use super::{blobs::ReplicaBlobs, clock::GroupClock, clock_readings::ClockReadings};
 use crate::lane_io::{Peers, ReplicationDelay, ServiceIo};
 
 struct ConsensusView<'a> {
     raft: &'a mut RaftNode,
     peers: &'a Peers,
+    blobs: &'a mut ReplicaBlobs,
     clock: &'a mut GroupClock,
     commit_timer: &'a mut CommitTimer,
     now: MonotonicTime,
@@ -76,6 +77,14 @@ impl Consensus for ConsensusView<'_> {
         let index = self.raft.propose_entry(EntryKind::Command, data);
         self.commit_timer.record_proposal(self.now, index);
         index
+    }
+
+    fn has_blob(&self, digest: Digest) -> bool {
+        self.blobs.is_applied(digest)
+    }
+
+    fn require_blob(&mut self, digest: Digest, source: Option<NodeId>) -> bool {
+        self.blobs.require_blob(self.now, digest, source)
     }
 
     fn step_down(&mut self) {
@@ -151,23 +160,25 @@ impl ConsensusView<'_> {
     }
 }
 
-/// A group's service, and the time measurements that it reads.
+/// A group's service, and the blobs and time measurements that it uses.
 pub struct ServiceHost {
     group: GroupId,
     /// `None` only while a checkpoint replaces it.
     service: Option<Box<dyn Service>>,
     /// The leading term that the service last saw.
     term: Option<Term>,
+    pub blobs: ReplicaBlobs,
     pub clock: GroupClock,
     pub commit_timer: CommitTimer,
 }
 
 impl ServiceHost {
-    pub fn new(group: GroupId, service: Box<dyn Service>) -> Self {
+    pub fn new(group: GroupId, service: Box<dyn Service>, blobs: ReplicaBlobs) -> Self {
         Self {
             group,
             service: Some(service),
             term: None,
+            blobs,
             clock: GroupClock::default(),
             commit_timer: CommitTimer::default(),
         }
@@ -221,6 +232,7 @@ impl ServiceHost {
                 raft,
                 now: lane.now.monotonic,
                 peers: io.peers,
+                blobs: &mut self.blobs,
                 clock: &mut self.clock,
                 commit_timer: &mut self.commit_timer,
                 max_unapplied_bytes: lane.get_config().max_unapplied_bytes,

@@ -51,6 +51,7 @@ pub struct StatusSource<'a> {
     pub raft: &'a RaftNode,
     pub apply_stall: &'a ApplyStall,
     pub checkpoints: &'a Checkpoints,
+    pub blob_damage: Option<String>,
     pub store: &'a GroupStore,
     pub is_catching_up: bool,
 }
@@ -74,7 +75,10 @@ impl StatusSource<'_> {
             applied_index: self.raft.get_applied_index(),
             unconfirmed_reason: (self.raft.find_unconfirmed_reason())
                 .map(|reason| self.explain_unconfirmed_state(reason)),
-            corruption: self.checkpoints.describe_corruption(self.store),
+            corruption: self
+                .checkpoints
+                .describe_corruption(self.store)
+                .or(self.blob_damage.clone()),
             decode_failure: self.checkpoints.get_decode_failure(),
             remote_file_count: self.store.count_remote_files(),
             last_position: Some(self.raft.get_log().get_last_position()),

@@ -103,13 +103,15 @@ pub fn open_lanes(config: LogConfig, resources: Resources) -> Result<Vec<Lane>, 
 /// They can run in parallel, and all must return before any lane is polled.
 pub fn open_node(
     config: LogConfig,
-    resources: Resources,
+    mut resources: Resources,
 ) -> Result<Vec<impl FnOnce() -> Result<Lane, NodeError> + Send>, NodeError> {
     if config.node.role != Role::Log {
         return Err(NodeError::WrongRole(config.node));
     }
     assert_eq!(resources.executors.len(), usize::from(config.initial_map.lane_count) + 1);
     let directory = DataDirectory::open(resources.file_system.clone(), &config, resources.seed)?;
+    let wakers = resources.executors.iter().map(|executor| executor.get_waker()).collect();
+    resources.storage = resources.storage.open_blobs(&config.data_directory, wakers)?;
     let stored_map = directory.read_map()?.filter(|map| map.version > config.initial_map.version);
     let map = stored_map.unwrap_or_else(|| config.initial_map.clone());
     let (wal, recovery) = open_wal(&config, &resources, &directory, &map)?;

@@ -3,14 +3,16 @@
 //! Every initial node replays the same entries onto the same checkpoint, and seals the result with
 //! the new membership. The replicas of a group therefore start with equal state and an empty log.
 
-use std::{path::Path, sync::Arc};
+use std::{collections::BTreeSet, path::Path, sync::Arc};
+
+use parking_lot::Mutex;
 
 use tailfold_backup::{
     GroupRestore, RestoreError, RestorePlan, SelectedSource, open_sources, select_source,
 };
 use tailfold_metadata::{ReplicatedState, TimerFreeApplication};
 use tailfold_protocol::{
-    GroupId, Timestamp,
+    Digest, GroupId, Timestamp,
     archive::ArchiveConfig,
     backup::RestoreConfig,
     cluster::ClusterMap,
@@ -24,7 +26,7 @@ use tailfold_storage::{
 
 use crate::{
     node::{NodeError, NodeState, encode_versioned},
-    replica::build_initial_membership,
+    replica::{ConsensusState, build_initial_membership, list_checkpoint_blobs},
     server::replay::ReplayedState,
 };
 
@@ -104,20 +106,37 @@ pub fn read_source_shard(
 /// Replaces the stores of `groups` with their restored states, if the node has a source. Blocks.
 pub(super) fn restore_groups(node: &NodeState, groups: &[GroupId]) -> Result<(), NodeError> {
     let thread_count = usize::from(node.config.initial_map.lane_count) + 1;
+    // One group at a time copies blobs, so that the others find them present.
+    let blob_lock = Mutex::new(());
     tailfold_backup::restore_groups(&node.storage, groups, thread_count, |storage, group| {
         let result = match group {
             GroupId::METADATA => restore_store::<ReplicatedState>(node, storage, group),
             _ => restore_store::<ShardState>(node, storage, group),
         };
+        let result = result.and_then(|digests| {
+            let _guard = blob_lock.lock();
+            Ok(digests.into_iter().try_for_each(|digest| copy_blob(storage, digest))?)
+        });
         result.map_err(|cause| NodeError::Restore { group, cause: cause.into() })
     })
 }
 
+/// A blob that the source has lost stays missing, which `status` reports.
+fn copy_blob(storage: &Storage, digest: Digest) -> Result<(), StorageError> {
+    if !storage.get_blobs().acquire_blob(digest, None).is_present()
+        && let Some(content) = storage.read_source_blob(digest)?
+    {
+        storage.get_blobs().insert_blob(digest, &content)?;
+    }
+    Ok(())
+}
+
+/// Returns the blobs that the store's checkpoint names.
 fn restore_store<S: ReplayedState>(
     node: &NodeState,
     storage: &Storage,
     group: GroupId,
-) -> Result<(), RestoreError> {
+) -> Result<BTreeSet<Digest>, RestoreError> {
     let path = node.directory.get_group_path(group);
     let mut replay = Replay::<S>::replay_backup(storage, &path, group)?;
     let time = node.storage.get_restore_time().expect("the node has a source");
@@ -126,15 +145,16 @@ fn restore_store<S: ReplayedState>(
     replay.position.index = replay.position.index + 1;
     let version = MembershipVersion { override_count, index: replay.position.index };
     replay.store.fetch_essential_files()?;
-    replay.seal_checkpoint(&Membership { version, ..build_initial_membership(node, group) })?;
+    replay.seal_checkpoint(Membership { version, ..build_initial_membership(node, group) })?;
     tracing::info!(%group, %time, index = %version.index, "restored a group from the backup");
-    Ok(())
+    Ok(replay.blob_digests)
 }
 
 struct Replay<S> {
     state: S,
     store: GroupStore,
     position: LogPosition,
+    blob_digests: BTreeSet<Digest>,
 }
 
 impl<S: ReplayedState> Replay<S> {
@@ -143,19 +163,22 @@ impl<S: ReplayedState> Replay<S> {
         let replay_entries = || {
             let mut workloads = WorkloadTable::default();
             let visit = &mut |index, state: &[u8]| workloads.load_workload(index, state);
-            let (store, Checkpoint { index, term, service_state, .. }) =
-                restore.open_store(storage, path, visit)?;
+            let (store, checkpoint) = restore.open_store(storage, path, visit)?;
+            let blob_digests = BTreeSet::from_iter(list_checkpoint_blobs(&checkpoint));
+            let Checkpoint { index, term, service_state, .. } = checkpoint;
             let state =
                 S::decode_state(&service_state, workloads).map_err(StorageError::Malformed)?;
-            let mut replay = Self { state, store, position: LogPosition { term, index } };
+            let mut replay =
+                Self { state, store, position: LogPosition { term, index }, blob_digests };
             restore.visit_entries(index, |stamped| {
                 replay.position = stamped.get_position();
                 let entry = stamped.entry;
+                replay.blob_digests.extend(entry.find_blob());
                 if entry.kind == EntryKind::Command && !entry.data.is_empty() {
                     replay.state.replay_entry(&entry.data, &mut replay.store)?;
                 }
                 if replay.store.should_seal() {
-                    replay.seal_checkpoint(&Membership::default())?;
+                    replay.seal_checkpoint(Membership::default())?;
                 }
                 Ok(())
             })?;
@@ -164,9 +187,11 @@ impl<S: ReplayedState> Replay<S> {
         replay_entries().map_err(|cause| restore.explain_error(cause))
     }
 
-    fn seal_checkpoint(&mut self, membership: &Membership) -> Result<(), StorageError> {
+    fn seal_checkpoint(&mut self, membership: Membership) -> Result<(), StorageError> {
         let LogPosition { term, index } = self.position;
-        let consensus_state = encode_versioned(membership).into();
+        let blob_digests = self.blob_digests.iter().copied().collect();
+        let consensus_state = ConsensusState { membership, term_starts: Vec::new(), blob_digests };
+        let consensus_state = encode_versioned(&consensus_state).into();
         let service_state = self.state.encode_state(&mut self.store).into();
         self.store.seal(Checkpoint { index, term, consensus_state, service_state });
         self.store.flush_checkpoints()

@@ -184,6 +184,15 @@ impl Simulation {
             Durability,
             "shard {shard} is ahead of the metadata group at {time}"
         );
+        for digest in state.deployments.iter().flatten().map(|deployment| deployment.module_hash) {
+            let result = store.plan_read(Query::Blob { digest, range: None }).execute();
+            let is_stored = matches!(result, Ok(ReadResult::Bytes(Some(_))));
+            ensure!(
+                is_stored,
+                Durability,
+                "shard {shard} lacks module {digest} at {time}: {result:?}"
+            );
+        }
         let keys = self.traffic.keys.iter().enumerate();
         for (workload, key) in keys.filter(|(workload, _)| self.locate_shard(*workload) == shard) {
             let (mut first, mut actual) = (InputOffset(0), Vec::new());

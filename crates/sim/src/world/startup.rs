@@ -3,8 +3,8 @@
 use std::sync::Arc;
 
 use rand::{RngExt, SeedableRng, rngs::Xoshiro256PlusPlus, seq::SliceRandom};
-use tailfold_log::{Lane, LogConfig, NodeError, Resources, open_node};
-use tailfold_storage::ManualExecutor;
+use tailfold_log::{Lane, LogConfig, NodeError, Resources, list_named_blobs, open_node};
+use tailfold_storage::{BLOB_DIRECTORY, ManualExecutor, fs::FileSystem, wal::inspect_wal};
 
 /// Opens the lanes in a random order. The jobs that one starts can run before the next is open,
 /// and the failure of one does not stop the others.
@@ -13,6 +13,7 @@ pub fn open_lanes(
     resources: Resources,
     executors: &[Arc<ManualExecutor>],
 ) -> Result<Vec<Lane>, NodeError> {
+    assert_named_blobs_exist(&config, &*resources.file_system);
     let mut random = Xoshiro256PlusPlus::seed_from_u64(resources.seed);
     let mut openers: Vec<_> = open_node(config, resources)?.into_iter().enumerate().collect();
     openers.shuffle(&mut random);
@@ -31,4 +32,19 @@ pub fn open_lanes(
         executors.iter().for_each(|executor| while executor.take_job().is_some() {});
     };
     lanes.into_iter().map(|(_, lane)| lane).collect::<Result<_, _>>().inspect_err(drop_jobs)
+}
+
+/// No crash and no collection may leave a WAL or a checkpoint without a blob that it names. Injected
+/// damage changes only the content of a file.
+fn assert_named_blobs_exist(config: &LogConfig, disk: &dyn FileSystem) {
+    let LogConfig { node, data_directory, wal, .. } = config;
+    let Some(recovery) = inspect_wal(&wal.directory, disk).ok().and_then(|wal| wal.recovery.ok())
+    else {
+        return;
+    };
+    let names = disk.list_directory(&data_directory.join(BLOB_DIRECTORY)).unwrap_or_default();
+    for digest in list_named_blobs(disk, data_directory, &recovery).expect("the hard states decode")
+    {
+        assert!(names.contains(&digest.to_string()), "{node} names blob {digest}, and lacks it");
+    }
 }

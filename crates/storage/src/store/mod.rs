@@ -173,9 +173,12 @@ impl GroupStore {
         self.append_bytes(Stream::Snapshots, id, 0, &encode_stored(record));
     }
 
-    /// Blobs are never trimmed.
+    /// Stores a module that an entry holds, which is never trimmed. Ignores a reference, whose blob the
+    /// node has.
     pub fn put_blob(&mut self, digest: Digest, content: Bytes) {
-        self.active.insert_blob(digest, content);
+        if tailfold_protocol::blob::decode_reference(&content).is_none() {
+            self.active.insert_blob(digest, content);
+        }
     }
 
     /// Selects the format of later checkpoints. The first one in version 2 stores every workload,

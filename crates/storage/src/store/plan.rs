@@ -4,6 +4,7 @@ use std::sync::{Arc, Weak};
 
 use tailfold_protocol::{
     InputOffset, OutputOffset, WorkloadIndex,
+    blob::BlobRange,
     machine::{Executor, JobClass},
 };
 
@@ -28,6 +29,24 @@ pub struct ReadPlan(Plan);
 enum Plan {
     Complete(Result<ReadResult, StorageError>),
     Deferred(DeferredRead),
+    NodeBlob(Box<NodeBlobRead>),
+}
+
+struct NodeBlobRead {
+    storage: crate::Storage,
+    digest: tailfold_protocol::Digest,
+    range: Option<(u64, u32)>,
+}
+
+impl NodeBlobRead {
+    fn execute(&self) -> Result<ReadResult, StorageError> {
+        Ok(match (self.storage.read_blob(self.digest)?, self.range) {
+            (Some(content), Some((offset, length))) => {
+                ReadResult::BlobRange(BlobRange::new(self.digest, &content, offset, length))
+            }
+            (content, _) => ReadResult::Bytes(content),
+        })
+    }
 }
 
 struct DeferredRead {
@@ -45,10 +64,13 @@ struct DeferredRead {
 impl GroupStore {
     /// Executes `query` if it needs only memory, and otherwise captures what a job needs.
     pub fn plan_read(&self, query: Query) -> ReadPlan {
-        if let Query::Blob { digest } = query {
+        if let Query::Blob { digest, range } = query {
             let content = self.list_memtables().find_map(|memtable| memtable.blobs.get(&digest));
-            if content.is_some() || self.manifest.find_blob(&digest).is_none() {
+            if content.is_some() {
                 return ReadPlan(Plan::Complete(Ok(ReadResult::Bytes(content.cloned()))));
+            } else if self.manifest.find_blob(&digest).is_none() {
+                let storage = self.directory.storage.clone();
+                return ReadPlan(Plan::NodeBlob(NodeBlobRead { storage, digest, range }.into()));
             }
         }
         let memtables: Vec<_> = self.list_memtables().collect();
@@ -174,6 +196,7 @@ impl ReadPlan {
         match self.0 {
             Plan::Complete(result) => result,
             Plan::Deferred(read) => read.execute(Access::Query),
+            Plan::NodeBlob(read) => read.execute(),
         }
     }
 
@@ -197,6 +220,7 @@ impl ReadPlan {
         let archive_executor = executor.clone();
         let execute_read = move |(plan, complete): (Self, F)| match plan.0 {
             Plan::Complete(result) => complete(result),
+            Plan::NodeBlob(read) => complete(read.execute()),
             Plan::Deferred(read) => match read.execute(Access::LocalQuery) {
                 Err(StorageError::ArchiveUnavailable { .. }) => {
                     let job = move || complete(read.execute(Access::Query));
@@ -214,7 +238,7 @@ impl DeferredRead {
         if self.guard.as_ref().is_some_and(|guard| guard.strong_count() == 0) {
             return Err(StorageError::Cancelled);
         }
-        if let Query::Blob { digest } = self.query {
+        if let Query::Blob { digest, .. } = self.query {
             let blob = self.manifest.find_blob(&digest).expect("plan_read found the blob");
             let content =
                 FileReader::new(&blob.file, WriteMode::Buffered).read_block(&blob.content, 0)?;

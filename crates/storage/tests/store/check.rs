@@ -35,10 +35,14 @@ pub fn check_replica(replica: &Replica, model: &Model) -> CheckResult {
     check_sequences(replica, model)?;
     check_keys(replica, model)?;
     for blob in &model.blobs {
-        let result = replica.read(Query::Blob { digest: Digest::from_content(blob) })?;
+        let result =
+            replica.read(Query::Blob { digest: Digest::from_content(blob), range: None })?;
         assert_eq!(result, ReadResult::Bytes(Some(blob.clone())));
     }
-    assert_eq!(replica.read(Query::Blob { digest: Digest::default() })?, ReadResult::Bytes(None));
+    assert_eq!(
+        replica.read(Query::Blob { digest: Digest::default(), range: None })?,
+        ReadResult::Bytes(None)
+    );
     Ok(())
 }
 

@@ -1,0 +1,158 @@
+//! Blobs: large immutable values that travel outside the Raft logs, and that their BLAKE3 digest names.
+//!
+//! From format version 5, a module is a blob. A field that holds a module can then hold a *reference*
+//! instead, which is a marker and the digest. No WebAssembly module starts with that marker.
+
+use std::time::Duration;
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+
+use crate::{Digest, Error, limits::MAX_MODULE_BYTES};
+
+/// Off until the simulator has verified it.
+pub const ARE_MODULES_BLOBS: bool = false;
+const REFERENCE_MARKER: &[u8] = b"\0blob";
+/// The size of a transfer's first range, and of its smallest.
+pub const MIN_RANGE_BYTES: u32 = 8 << 10;
+/// The size of a transfer's largest range.
+pub const MAX_RANGE_BYTES: u32 = 1 << 20;
+/// The time for which one range may occupy a link, and thus delay other traffic.
+const MAX_RANGE_DURATION: Duration = Duration::from_millis(15);
+
+pub fn encode_reference(digest: Digest) -> Bytes {
+    [REFERENCE_MARKER, &digest.0].concat().into()
+}
+
+/// Returns `None` if `field` holds the value itself.
+pub fn decode_reference(field: &[u8]) -> Option<Digest> {
+    field.strip_prefix(REFERENCE_MARKER)?.try_into().ok().map(Digest)
+}
+
+/// Returns the digest of the value that `field` holds or references.
+pub fn resolve_digest(field: &[u8]) -> Digest {
+    decode_reference(field).unwrap_or_else(|| Digest::from_content(field))
+}
+
+/// A part of a blob.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct BlobRange {
+    pub digest: Digest,
+    /// Of the whole blob.
+    pub size_bytes: u64,
+    pub offset: u64,
+    pub data: Bytes,
+}
+
+impl BlobRange {
+    /// Returns the existing part of the `length` bytes of `content` at `offset`.
+    pub fn new(digest: Digest, content: &Bytes, offset: u64, length: u32) -> Self {
+        let size_bytes = content.len() as u64;
+        let offset = offset.min(size_bytes);
+        let end = size_bytes.min(offset + u64::from(length.min(MAX_RANGE_BYTES)));
+        Self { digest, size_bytes, offset, data: content.slice(offset as usize..end as usize) }
+    }
+}
+
+/// Chooses the size of the one range that a transfer has in flight. The size grows until a range takes
+/// [`MAX_RANGE_DURATION`] longer than the fastest one, which stands for the path's round-trip time.
+#[derive(Clone, Copy, Debug)]
+pub struct RangeSizer {
+    length: u32,
+    min_duration: Duration,
+}
+
+impl Default for RangeSizer {
+    fn default() -> Self {
+        Self { length: MIN_RANGE_BYTES, min_duration: Duration::MAX }
+    }
+}
+
+impl RangeSizer {
+    pub fn get_length(&self) -> u32 {
+        self.length
+    }
+
+    /// Records the time from the last request to its response.
+    pub fn record_duration(&mut self, duration: Duration) {
+        self.min_duration = self.min_duration.min(duration);
+        let is_fast = duration - self.min_duration < MAX_RANGE_DURATION;
+        let length = if is_fast { self.length + self.length / 2 } else { self.length / 2 };
+        self.length = length.clamp(MIN_RANGE_BYTES, MAX_RANGE_BYTES);
+    }
+}
+
+/// Receives a blob range by range.
+#[derive(Debug, Default)]
+pub struct BlobDownload {
+    content: Vec<u8>,
+    /// Zero until the first range arrives.
+    size_bytes: u64,
+    sizer: RangeSizer,
+}
+
+impl BlobDownload {
+    /// Returns the offset and the length to request.
+    pub fn get_next_range(&self) -> (u64, u32) {
+        (self.content.len() as u64, self.sizer.get_length())
+    }
+
+    pub fn count_remaining_bytes(&self) -> u64 {
+        self.size_bytes - self.content.len() as u64
+    }
+
+    /// Adds a `range` whose request took `duration`. Returns the content once it is complete, without
+    /// verifying its digest.
+    pub fn add_range(
+        &mut self,
+        range: &BlobRange,
+        duration: Duration,
+    ) -> Result<Option<Bytes>, Error> {
+        let &BlobRange { digest, size_bytes, offset, ref data } = range;
+        let max_bytes = size_bytes.min(MAX_MODULE_BYTES as u64).saturating_sub(offset);
+        if offset != self.content.len() as u64 || !(1..=max_bytes).contains(&(data.len() as u64)) {
+            return Err(Error::Unavailable(format!(
+                "unexpected range of blob {digest}: offset={offset}, length={}, size_bytes={size_bytes}",
+                data.len()
+            )));
+        }
+        self.sizer.record_duration(duration);
+        self.content.extend_from_slice(data);
+        self.size_bytes = size_bytes;
+        Ok((self.count_remaining_bytes() == 0).then(|| std::mem::take(self).content.into()))
+    }
+
+    /// Forgets the round-trip time, and keeps the content.
+    pub fn change_source(&mut self) {
+        self.sizer = RangeSizer::default();
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_range_occupies_a_slow_link_briefly_and_fills_a_long_fast_one() {
+        let measure_lengths = |round_trip_ms: u64, bytes_per_ms: u64| {
+            let mut sizer = RangeSizer::default();
+            Vec::from_iter((0..50).map(|_| {
+                let length = sizer.get_length();
+                let transfer_us = u64::from(length) * 1000 / bytes_per_ms;
+                sizer.record_duration(Duration::from_micros(round_trip_ms * 1000 + transfer_us));
+                length
+            }))
+        };
+        // 12 Mbit/s carry 48 KiB in 33 ms.
+        assert!(measure_lengths(1, 1500).iter().all(|length| *length < 48 << 10));
+        assert!(measure_lengths(50, 125_000)[15..].iter().all(|length| *length == MAX_RANGE_BYTES));
+    }
+
+    #[test]
+    fn a_reference_and_its_value_have_one_digest() {
+        let module = b"\0asm\x01\0\0\0";
+        let digest = resolve_digest(module);
+        assert_eq!(decode_reference(module), None);
+        assert_eq!(decode_reference(&encode_reference(digest)), Some(digest));
+    }
+}
