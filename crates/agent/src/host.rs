@@ -73,6 +73,8 @@ pub struct Host {
     executor: Arc<dyn Executor>,
     /// By deployment digest. `None` during compilation.
     programs: BTreeMap<Digest, Option<Program>>,
+    /// The number of `None` values in `programs`.
+    compilation_count: usize,
     /// By deployment digest: why no node can load the module.
     invalid_modules: BTreeMap<Digest, String>,
     /// The digests passed to [`Self::request_program`] since the last [`Self::evict_programs`].
@@ -114,6 +116,7 @@ impl Host {
             runtime,
             executor,
             programs: BTreeMap::new(),
+            compilation_count: 0,
             invalid_modules: BTreeMap::new(),
             requested_keys: BTreeSet::new(),
             sender,
@@ -198,10 +201,16 @@ impl Host {
         self.invalid_modules.get(key).map(String::as_str)
     }
 
+    /// Returns whether a module that no workload waits for may be compiled. Those get half of the threads.
+    pub fn can_preload_module(&self) -> bool {
+        self.compilation_count < (self.config.guest_thread_count / 2).max(1)
+    }
+
     pub fn compile_module(&mut self, deployment: Deployment, module: Bytes) {
         let (key, runtime) = (deployment.compute_program_key(), self.runtime.clone());
         if !self.has_module(&key) {
             self.programs.insert(key, None);
+            self.compilation_count += 1;
             self.spawn_job(JobClass::Foreground, move || Completion::Compiled {
                 key,
                 result: runtime.load_program(&deployment, &module),
@@ -215,6 +224,7 @@ impl Host {
         key: Digest,
         result: Result<Program, RuntimeError>,
     ) -> bool {
+        self.compilation_count -= 1;
         match result {
             Ok(program) => self.programs.insert(key, Some(program)).is_some(),
             Err(error) => {

@@ -21,6 +21,7 @@ mod machine;
 mod memory;
 mod node;
 mod port;
+mod preloader;
 mod priority;
 mod schedule;
 mod scope;

@@ -21,6 +21,7 @@ use crate::{
     host::{Host, JobResult},
     load::ShardLoad,
     port::Port,
+    preloader::Preloader,
     scope::{Catalog, Scope, Usage},
     slot::Queue,
     uploader::Uploader,
@@ -46,6 +47,7 @@ pub struct Shard {
     usage: ApplicationTable<Usage>,
     shard_load: ShardLoad,
     catalog: Catalog,
+    preloader: Preloader,
 }
 
 impl Shard {
@@ -63,6 +65,7 @@ impl Shard {
             usage,
             shard_load: ShardLoad::default(),
             catalog,
+            preloader: Preloader::default(),
         }
     }
 
@@ -128,15 +131,10 @@ impl Shard {
                 }
             }
             AgentMessage::Deployments(deployments) if is_main => {
-                let mut latest = std::collections::BTreeMap::new();
                 for (app, deployment) in deployments {
                     let (id, key) = (deployment.id, deployment.compute_program_key());
-                    scope.catalog.insert((app, id), (deployment, key));
-                    latest.insert(app, id);
-                }
-                // A successor must not have to compile during a takeover.
-                for (app, id) in latest {
-                    scope.load_program(app, id);
+                    self.catalog.insert((app, id), (deployment, key));
+                    self.preloader.add_deployment(app, id);
                 }
             }
             AgentMessage::DeltasEnabled if is_main => {
@@ -210,6 +208,7 @@ impl Shard {
         if !self.has_leader {
             return None;
         }
+        self.preloader.request_next_module(&self.catalog, environment.host, &mut self.fetcher);
         let (mut scope, slots, queues) = self.enter_scope(environment);
         queues.flush_dirty_slots(&mut scope, slots);
         let run_deadline = queues.run_slots(&mut scope, slots, budget_ns);

@@ -1,6 +1,7 @@
 //! A workload reaches an agent that can run it, whichever others respond without progress.
 
 use tailfold_dispatch::DispatchConfig;
+use tailfold_protocol::machine::JobClass;
 
 use crate::{
     cluster::{Cluster, WORKLOAD_COUNT, to_agent, to_key},
@@ -52,4 +53,21 @@ fn a_restarted_agent_is_ready_once_it_has_compiled_the_latest_modules() {
     cluster.deploy_neighbor();
     cluster.run_idle(100);
     assert!(cluster.get_agent(agent).machine.is_ready());
+}
+
+#[test]
+fn a_restarted_agent_compiles_one_idle_module_at_a_time_and_a_needed_one_at_once() {
+    let mut cluster = Cluster::start(1, Default::default(), Default::default());
+    cluster.deploy_neighbor();
+    let agent = to_agent(0);
+    cluster.kill_agent(agent);
+    cluster.start_agent(agent);
+    cluster.get_agent(agent).held_class = Some(JobClass::Foreground);
+    cluster.run_idle(2000);
+    let idle_compilations = std::mem::take(&mut cluster.get_agent(agent).held_jobs);
+    assert_eq!(idle_compilations.len(), 1);
+
+    cluster.get_agent(agent).held_class = None;
+    cluster.append_inputs([("neighbor".into(), InputKind::Plain)]);
+    assert!(cluster.finish_outputs().as_millis() < 20);
 }
