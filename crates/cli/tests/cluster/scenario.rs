@@ -57,6 +57,7 @@ pub async fn run_scenario_with_report(
         scenario.wait_for_progress().await?;
         inject_faults(&scenario).await?;
         scenario.wait_for_progress().await?;
+        scenario.wait_for_state_answer().await?;
         let outages_us = scenario.outages_us.into_inner();
         let report = check_recording(&recorder.finish(outages_us).await?, to_us(MAX_STALL));
         println!("{report}");
@@ -159,6 +160,16 @@ impl Scenario<'_> {
         };
         wait_until("every workload has a new output", async || {
             self.inspect_events_since(start_us, has_progress)
+        })
+        .await
+    }
+
+    /// Waits until the history has an answered state query, which a short scenario can lack.
+    async fn wait_for_state_answer(&self) -> anyhow::Result<()> {
+        let is_answer =
+            |event: &Event| matches!(event.observation, Observation::State { answer: Ok(_), .. });
+        wait_until("a state query is answered", async || {
+            self.recorder.inspect_events(|events| events.iter().any(is_answer))
         })
         .await
     }
