@@ -21,15 +21,16 @@ from pathlib import Path
 
 POLL_INTERVAL_S = 0.1
 TIMEOUT_EXIT_STATUSES = (124, -signal.SIGKILL)
-MAX_CAUSE_LINE_COUNT = 24
+MAX_CAUSE_LINE_COUNT = 40
+TAIL_LINE_COUNT = 12
 MAX_LINE_LENGTH = 300
 # The first line of a failure in the output of libtest, rustc, pytest, Node.js and known issues.
 FAILURE_START = re.compile(
-    r"---- \S+ stdout ----|thread .* panicked at |Error: |error(\[\w+\])?: "
-    r"|(FAILED|ERROR) |\s*✖ (?!failing tests)"
+    r"---- \S+ stdout ----|thread .* panicked at |Error: |note: test did not panic"
+    r"|error(\[\w+\])?: (?!test failed|\d+ targets? failed)|(FAILED|ERROR) |\s*✖ (?!failing tests)"
 )
 FAILURE_END = re.compile(r"stack backtrace:|note: run with|failures:|\s+at |\s+\d+: ", re.I)
-FAILED_TEST = re.compile(r"^(?:test (\S+) \.\.\. FAILED|(?:FAILED|ERROR) (\S+)|✖ (.+) \()", re.M)
+FAILED_TEST = re.compile(r"^(?:---- (\S+) stdout|(?:FAILED|ERROR) (\S+)|✖ (.+) \()", re.M)
 
 
 @dataclass(frozen=True)
@@ -171,7 +172,7 @@ def extract_cause(output: str) -> list[str]:
                 islice(lines, index + 1, index + 1 + detail_count),
             )
             cause += [line, *details]
-    return cause[:MAX_CAUSE_LINE_COUNT] or lines[-MAX_CAUSE_LINE_COUNT // 2 :]
+    return cause[:MAX_CAUSE_LINE_COUNT] or lines[-TAIL_LINE_COUNT:]
 
 
 def describe_failure(result: Result) -> str:
@@ -205,7 +206,7 @@ def main() -> int:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("names", nargs="*", help="default: every check")
     parser.add_argument("--cores", type=int, default=len(os.sched_getaffinity(0)))
-    parser.add_argument("--timeout-s", type=float, default=3600, help="for each check")
+    parser.add_argument("--timeout-s", type=float, default=4800, help="for each check")
     options = parser.parse_args()
     checks = select_checks(parse_table(sys.stdin.read()), options.names)
     for signal_number in signal.SIGINT, signal.SIGTERM:

@@ -53,6 +53,8 @@ def run_test(executable: str, name: str, timeout_s: float) -> Result:
     verdict = VERDICTS.get(counts[1], "FAILED") if counts and process.returncode == 0 else "FAILED"
     if process.returncode == TIMEOUT_EXIT_STATUS:
         output += f"\nError: the test did not end within timeout_s={timeout_s}\n"
+    elif "\ntest result: " not in output:
+        output += f"\nError: the test ended without a result: exit_status={process.returncode}\n"
     wall_s = time.monotonic() - start_time
     return Result(name, verdict, output, wall_s, usage.ru_utime + usage.ru_stime)
 

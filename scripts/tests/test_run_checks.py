@@ -23,7 +23,10 @@ failures:
     faults::survives_a_crash
 
 test result: FAILED. 1 passed; 1 failed
+error: test failed, to rerun pass `-p tailfold --test cluster`
 {noise}
+error: 1 target failed:
+    `-p tailfold --test cluster`
 """
 PYTEST_OUTPUT = """\
 {noise}

@@ -41,6 +41,7 @@ def test_reports_each_kind_of_failure(tmp_path: Path) -> None:
     assert result.returncode == 1
     assert "test result: FAILED. 3 passed; 3 failed; 1 ignored;" in result.stdout
     assert "offset=7" in result.stdout.partition("---- panics stdout ----")[2]
+    assert "ended without a result: exit_status=134" in result.stdout
 
 
 def test_reports_a_timeout(tmp_path: Path) -> None:

@@ -18,7 +18,8 @@ ECHO_MODULE = DIRECTORY.parents[2] / "crates/cli/tests/cluster/interface/echo.wa
 LIBRARIES = ["java", "confluent-kafka", "kafka-python", "aiokafka", "kafkajs", "kcat"]
 # The other libraries need `enable.idempotence`, their only setting that differs from the default.
 IDEMPOTENT_LIBRARIES = ["java", "kafka-python"]
-JAVA_COMMAND = ["java", "-XX:+UseSerialGC", "-XX:TieredStopAtLevel=1", "Driver"]
+# The performance counters are a mapped file in /tmp, so a busy disk would pause the JVM.
+JAVA_COMMAND = ["java", "-XX:+UseSerialGC", "-XX:TieredStopAtLevel=1", "-XX:-UsePerfData", "Driver"]
 KEY_COUNT = 16
 TIMEOUT_S = 150
 WORKER_INDEX = int(os.environ.get("PYTEST_XDIST_WORKER", "gw0").removeprefix("gw"))

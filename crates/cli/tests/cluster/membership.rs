@@ -12,7 +12,7 @@ use tailfold_transport::credentials::IDENTITY_FILE;
 
 use crate::{
     scenario::{Scenario, run_scenario},
-    support::{run_json_command, wait_until},
+    support::{REFUSAL_TIMEOUT, run_json_command, wait_until},
 };
 
 async fn administer(scenario: &Scenario<'_>, arguments: &str) -> Result<Value> {
@@ -194,7 +194,7 @@ async fn rotates_certificates_and_then_refuses_the_old_ones() -> Result<()> {
         let new_trust = fs::read_to_string(config.node.directory.join("trusted-cas.pem"))?;
         fs::write(config.node.directory.join("trusted-cas.pem"), old_trust + &new_trust)?;
         fs::write(config.node.directory.join(IDENTITY_FILE), old_identity)?;
-        config.timeout = Duration::from_secs(2);
+        config.timeout = REFUSAL_TIMEOUT;
         let refusal =
             Client::connect(config).await.err().context("the old certificate is accepted")?;
         ensure!(refusal.to_string().contains("UnknownCA"), "{refusal}");

@@ -66,7 +66,15 @@ async fn force_sole_voter_keeps_every_input_that_the_survivor_received() -> anyh
         scenario.hold_fault().await?;
         let recover_majority = async || {
             scenario.cluster.kill_nodes(&[second_lost])?;
-            tokio::time::sleep(Duration::from_secs(3)).await;
+            wait_until("the survivor has no leader", async || {
+                let replicas = scenario.list_replicas(survivor).await;
+                !replicas.is_empty() && replicas.iter().all(|replica| replica.leader.is_none())
+            })
+            .await?;
+            // A replica counts its time without a leader in ticks, and a paused host skips those.
+            for _ in 0..60 {
+                tokio::time::sleep(Duration::from_millis(50)).await;
+            }
             run_override(scenario, "force-sole-voter", survivor).await
         };
         scenario.run_outage(recover_majority).await?;

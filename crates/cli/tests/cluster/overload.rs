@@ -1,5 +1,6 @@
 //! More load than the cluster sustains, and workloads that take more than their share.
 
+use anyhow::Context;
 use tailfold_bench::{
     guests::digest::{Operation, encode_input},
     load::{options::BenchOptions, report::BenchReport, run_load},
@@ -7,6 +8,7 @@ use tailfold_bench::{
 };
 use tailfold_client::SubscribeOptions;
 use tailfold_protocol::records::AppendRecord;
+use tokio::time::{Instant, timeout_at};
 
 use crate::{
     scenario::{Scenario, run_scenario},
@@ -66,15 +68,17 @@ async fn poisoned_workload_does_not_starve_its_neighbors() -> anyhow::Result<()>
     run_scenario("--agents 1", async |scenario| {
         // Each of these inputs uses the whole gas limit, so they take minutes in all.
         flood_workload(scenario, Operation::Spin, 200_000).await?;
+        let deadline = Instant::now() + MAX_STALL;
         scenario.hold_fault().await?;
-        let info = scenario
-            .recorder
-            .client
-            .describe_workload(scenario.recorder.get_app(), "neighbor")
-            .await?;
-        let info = info.expect("the workload has inputs");
-        assert!((1..info.input_tail.0).contains(&info.position.next_input_offset.0), "{info:?}");
-        Ok(())
+        let (client, app) = (&scenario.recorder.client, scenario.recorder.get_app());
+        let has_started = async || {
+            let info = client.describe_workload(app, "neighbor").await.unwrap();
+            let info = info.expect("the workload has inputs");
+            assert!(info.position.next_input_offset < info.input_tail, "{info:?}");
+            info.position.next_input_offset.0 > 0
+        };
+        let wait_for_start = wait_until("the poisoned workload has a step", has_started);
+        timeout_at(deadline, wait_for_start).await.context("the poisoned workload stalls")?
     })
     .await
 }

@@ -22,6 +22,9 @@ use tokio::{
 
 pub const BINARY: &str = env!("CARGO_BIN_EXE_tailfold");
 pub const WAIT_TIMEOUT: Duration = Duration::from_secs(60);
+/// For a request that is refused until it times out. Its error names the cause only if one refusal
+/// has arrived by then, which can take seconds on a busy host.
+pub const REFUSAL_TIMEOUT: Duration = Duration::from_secs(10);
 
 /// Limits the number of clusters that run at once. Hold the permit while the cluster runs.
 pub async fn acquire_cluster_permit() -> SemaphorePermit<'static> {

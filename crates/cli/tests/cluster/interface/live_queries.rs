@@ -5,6 +5,7 @@ use serde_json::json;
 use tailfold_cluster::Signal;
 
 use super::fixture::{Fixture, WORKLOAD};
+use crate::support::REFUSAL_TIMEOUT;
 
 /// `query` counts down from 2 to the power of the argument's length, increments the digit at
 /// address 0 and emits it. It traps on an argument of 9 bytes.
@@ -81,8 +82,10 @@ async fn a_timeout_blames_the_log_nodes_only_if_they_are_unreachable() {
         fixture.cluster.kill_node(agent).unwrap();
     }
     fixture.append("a").await;
-    let reply = fixture.run_command("query echo m1 --timeout 3s", "").await;
-    reply.assert_command_failure("no agent answered within 3s: unprocessed_input_count=1");
+    let timeout = format!("{}s", REFUSAL_TIMEOUT.as_secs());
+    let reply = fixture.run_command(&format!("query echo m1 --timeout {timeout}"), "").await;
+    let expected = format!("no agent answered within {timeout}: unprocessed_input_count=1");
+    reply.assert_command_failure(&expected);
     assert!(!reply.stderr.contains("log nodes"), "{reply:?}");
     fixture.cluster.kill_nodes();
     let reply = fixture.run_command("query echo m1 --timeout 1s", "").await;

@@ -1,7 +1,5 @@
 //! Releases and pauses after the metadata group has lost changes that shards still have.
 
-use std::time::Duration;
-
 use serde_json::json;
 use tailfold_client::Client;
 use tailfold_cluster::LocalCluster;
@@ -14,7 +12,7 @@ use super::{
     fixture::{ECHO_MODULE, Fixture},
     rewinds::{kill_caught_up_nodes, list_log_nodes},
 };
-use crate::support::wait_until;
+use crate::support::{REFUSAL_TIMEOUT, wait_until};
 
 /// Kills log-0 and log-1, and continues the metadata group and `shards` from the stopped log-2.
 /// Returns log-1, whose start gives the other shards a current majority.
@@ -50,7 +48,7 @@ async fn a_release_waits_for_the_shards_that_have_a_lost_deployment() {
     assert_eq!(deploy(&fixture, "third").await, 3);
 
     let (client, current) = rewind_groups(&mut fixture.cluster, &[GroupId(0)]).await;
-    let result = client.with_timeout(Duration::from_secs(2)).roll_back("echo", None).await;
+    let result = client.with_timeout(REFUSAL_TIMEOUT).roll_back("echo", None).await;
     match result {
         Err(Error::Unavailable(_)) => {}
         // The timeout can end while a retry of the refused request is unanswered.

@@ -69,8 +69,15 @@ impl Fixture {
 
     /// Requires `status --check` to fail with `problem`, and the metrics to have `sample`.
     pub async fn assert_problem(&self, problem: &str, sample: &str) {
-        let reply = self.run_command("status --check", "").await;
-        assert!(reply.status == 1 && reply.text.contains(problem), "{reply:?}");
+        // While a busy host delays the log nodes' answers, the check names only those nodes.
+        let has_problem = async || {
+            let reply = self.run_command("status --check", "").await;
+            let has_problem = reply.text.contains(problem);
+            let has_silent_node = reply.text.contains("does not answer");
+            assert!(reply.status == 1 && (has_problem || has_silent_node), "{reply:?}");
+            has_problem
+        };
+        wait_until(problem, has_problem).await.unwrap();
         let has_sample =
             async || self.get("/metrics").await.get_text().lines().any(|line| line == sample);
         wait_until(sample, has_sample).await.unwrap();
