@@ -111,6 +111,7 @@ The figures are those of their time. `bugs/` has one file for each investigated 
 
 ## Testing and the source
 
+- [Concurrent checks](ci.md)
 - [Deterministic simulation](simulation.md)
 - [Model checks](model-checks.md)
 - [Planted bugs](planted-bugs.md)
