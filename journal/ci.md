@@ -40,7 +40,7 @@ same minutes, the same disk fault tests passed in a second process that ran thre
 |---|---|
 | cargo-nextest, with one pool for all executables | It would shorten the path by the CPU-bound executables, but the README's command needs only Rust, and CI must run that command. Cargo's runner setting gives the same isolation |
 | A range of ports for each check | `tailfold dev` prefers port 7400, and a stopped cluster's ports can go to another before it reopens. A private network has neither race |
-| A small group of tests on the real disk | [A busy disk stalls all replicas at once](bugs/bug-fault-tests-on-stalled-disk.md). An ext4 image in memory has the alignment rules and the journal of a real file system without that |
+| A small group of tests on the real disk | [A busy disk stalls all replicas at once](bugs/fault-tests-on-stalled-disk.md). An ext4 image in memory has the alignment rules and the journal of a real file system without that |
 | One build directory for Clippy, the planted bugs and the old release | Cargo's lock would block each later `cargo test` behind them |
 
 ## Tests that depended on the speed of the host

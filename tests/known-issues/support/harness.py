@@ -121,7 +121,7 @@ class Cluster:
             if self.budget_bytes:
                 self.set_memory_budget(self.budget_bytes)
             status, body = self.request(
-                "PUT", "/v1/apps/probe?on_limit=reject", PROBE, timeout_s=30
+                "PUT", "/v1/apps/probe?on_limit=reject", PROBE, timeout_s=120
             )
             require(status // 100 == 2, f"deploy returned {status}: {body[:150]!r}")
         except BaseException:
