@@ -3,15 +3,15 @@
 //! The only differences that it omits are an added name, another order of names, and those at a
 //! declared path. It leaves a reordered array to its caller, because JSON does not tell a set from a list.
 
-use std::{
-    collections::{BTreeMap, HashMap, HashSet, VecDeque},
-    rc::Rc,
-};
+use std::{collections::BTreeMap, rc::Rc};
 
 use serde_json::value::RawValue;
 use tailfold_protocol::release::WILDCARD;
 
-use super::json::{Members, Node, Path, PathHash, Segment, compute_hash, parse_node, visit_values};
+use super::{
+    json::{Members, Node, Path, Segment, parse_node},
+    permutation::PermutationSearch,
+};
 
 /// The remaining tokens of the declared paths that match the path of a value.
 #[derive(Clone)]
@@ -22,7 +22,7 @@ impl<'a> Declarations<'a> {
         Self(paths.iter().map(Vec::as_slice).collect())
     }
 
-    fn select_child(&self, segment: &Segment<'_>) -> Self {
+    pub fn select_child(&self, segment: &Segment<'_>) -> Self {
         let matches = self.0.iter().filter_map(|tokens| {
             let (first, rest) = tokens.split_first()?;
             (first == WILDCARD || *first == segment.to_token()).then_some(rest)
@@ -70,6 +70,7 @@ pub struct Comparison<'a> {
     pub has_other_order: bool,
     /// By [`Path::array_depth`].
     reorderings: BTreeMap<usize, Vec<Reordering<'a>>>,
+    search: PermutationSearch,
 }
 
 impl<'a> Comparison<'a> {
@@ -177,7 +178,9 @@ impl<'a> Comparison<'a> {
         elements: [Vec<&'a RawValue>; 2],
         declarations: Declarations<'a>,
     ) {
-        if let Some(new_indexes) = find_permutation(&elements, &path, &declarations) {
+        if let Some(new_indexes) =
+            self.search.find_permutation(&elements, path.depth + 1, &declarations)
+        {
             let arrays = self.reorderings.entry(path.array_depth).or_default();
             return arrays.push(Reordering { path, elements, new_indexes, declarations });
         }
@@ -186,84 +189,6 @@ impl<'a> Comparison<'a> {
             self.compare_child(&path, Segment::Index(index), pair.into(), &declarations);
         }
     }
-}
-
-/// Returns the new index of each element, if each has a counterpart and any has moved. The result only
-/// selects the pairs to compare, so a wrong one hides no change.
-fn find_permutation(
-    elements: &[Vec<&RawValue>; 2],
-    path: &Path<'_>,
-    declarations: &Declarations<'_>,
-) -> Option<Vec<usize>> {
-    let count = elements[0].len();
-    if count < 2 || count != elements[1].len() {
-        return None;
-    }
-    let (root, depth) = (PathHash::default(), path.depth + 1);
-    let [old_paths, new_paths] = elements.each_ref().map(|side| {
-        let mut paths = HashSet::new();
-        for element in side {
-            visit_values(element, root, depth, &mut |_, path, _| _ = paths.insert(path));
-        }
-        paths
-    });
-    let shared_paths = &old_paths & &new_paths;
-    let [old, new] = elements.each_ref().map(|side| {
-        Vec::from_iter(side.iter().enumerate().map(|(index, element)| {
-            let declarations = declarations.select_child(&Segment::Index(index));
-            hash_shared_values(element, root, depth, &declarations, &shared_paths)
-        }))
-    });
-    let (mut new_indexes, mut is_paired) = (vec![None; count], vec![false; count]);
-    // Elements that differ in the order of their own arrays are paired only after the equal ones.
-    for variant in 0..2 {
-        let mut candidates = HashMap::<_, VecDeque<_>>::new();
-        for index in (0..count).filter(|index| !is_paired[*index]) {
-            candidates.entry(new[index][variant]).or_default().push_back(index);
-        }
-        for (new_index, hashes) in new_indexes.iter_mut().zip(&old) {
-            if new_index.is_none() {
-                *new_index = candidates.get_mut(&hashes[variant]).and_then(VecDeque::pop_front);
-                new_index.iter().for_each(|index| is_paired[*index] = true);
-            }
-        }
-    }
-    new_indexes.into_iter().collect::<Option<Vec<_>>>().filter(|indexes| !indexes.is_sorted())
-}
-
-/// Hashes `value` with and without the order of its arrays. Omits the declared values, and the names
-/// whose path is not among `shared_paths`.
-fn hash_shared_values(
-    value: &RawValue,
-    path: PathHash,
-    depth: usize,
-    declarations: &Declarations<'_>,
-    shared_paths: &HashSet<PathHash>,
-) -> [u64; 2] {
-    if declarations.covers_value() {
-        return [0; 2];
-    }
-    let mut sums = [0u64; 2];
-    let mut add_child = |segment: Segment<'_>, child| {
-        let (path, declarations) =
-            (path.append_segment(&segment), declarations.select_child(&segment));
-        let index = if let Segment::Index(index) = segment { Some(index) } else { None };
-        if shared_paths.contains(&path) && !declarations.covers_value() {
-            let [ordered, unordered] =
-                hash_shared_values(child, path, depth + 1, &declarations, shared_paths);
-            sums[0] = sums[0].wrapping_add(compute_hash((path, index, ordered)));
-            sums[1] = sums[1].wrapping_add(compute_hash((path, unordered)));
-        }
-    };
-    match parse_node(value, depth) {
-        Node::Scalar(text) => return [compute_hash(text); 2],
-        Node::Array(elements) => (elements.into_iter().enumerate())
-            .for_each(|(index, element)| add_child(Segment::Index(index), element)),
-        Node::Object(members) => {
-            members.into_iter().for_each(|(name, member)| add_child(Segment::Name(name), member))
-        }
-    }
-    sums
 }
 
 #[cfg(test)]

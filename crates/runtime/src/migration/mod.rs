@@ -10,6 +10,7 @@ mod comparison;
 mod initial_state;
 mod json;
 mod loss;
+mod permutation;
 #[cfg(test)]
 mod properties;
 mod sets;
