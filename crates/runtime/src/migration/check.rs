@@ -137,7 +137,7 @@ impl<M: Modules> Check<'_, M> {
         Ok(self.read_initial_view(Side::Source, View::Export)?.get(target_bytes..) == suffix)
     }
 
-    /// Completes `comparison` with one import of `state`, and one more for each level of reordered arrays.
+    /// Completes `comparison` with one import of `state`, and up to two more for each level of reordered arrays.
     fn resolve_reorderings(
         &mut self,
         state: &[u8],
@@ -215,9 +215,13 @@ impl<M: Modules> Check<'_, M> {
         let restored = self.read_imported_view(after, View::Export)?;
         let [old_sums, restored_sums] =
             [before, &restored].map(|state| sum_by_path(state, paths.iter().copied(), hash_value));
+        // A removed field is absent from every element of an array.
+        let new_counts = sum_by_path(after, paths, |_, _| 1);
         changes.retain(|change| {
+            let path = &change.path.hash;
             !(is_candidate(change)
-                && old_sums[&change.path.hash] == restored_sums[&change.path.hash])
+                && new_counts[path] == 0
+                && old_sums[path] == restored_sums[path])
         });
         Ok(())
     }

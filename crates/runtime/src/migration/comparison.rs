@@ -10,7 +10,7 @@ use tailfold_protocol::release::WILDCARD;
 
 use super::{
     json::{Members, Node, Path, Segment, parse_node},
-    permutation::PermutationSearch,
+    permutation::{Permutation, PermutationSearch},
 };
 
 /// The remaining tokens of the declared paths that match the path of a value.
@@ -68,8 +68,9 @@ pub struct Comparison<'a> {
     pub changes: Vec<Change<'a>>,
     /// Whether a set or the names of an object have another order.
     pub has_other_order: bool,
-    /// By [`Path::array_depth`].
-    reorderings: BTreeMap<usize, Vec<Reordering<'a>>>,
+    /// By [`Path::array_depth`] and [`Permutation::is_ambiguous`]. A list of sets can be ambiguous, and must not
+    /// share its probe with the sets beside it.
+    reorderings: BTreeMap<(usize, bool), Vec<Reordering<'a>>>,
     search: PermutationSearch,
 }
 
@@ -178,10 +179,10 @@ impl<'a> Comparison<'a> {
         elements: [Vec<&'a RawValue>; 2],
         declarations: Declarations<'a>,
     ) {
-        if let Some(new_indexes) =
+        if let Some(Permutation { new_indexes, is_ambiguous }) =
             self.search.find_permutation(&elements, path.depth + 1, &declarations)
         {
-            let arrays = self.reorderings.entry(path.array_depth).or_default();
+            let arrays = self.reorderings.entry((path.array_depth, is_ambiguous)).or_default();
             return arrays.push(Reordering { path, elements, new_indexes, declarations });
         }
         let [old, new] = elements;

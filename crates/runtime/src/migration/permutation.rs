@@ -14,6 +14,14 @@ use super::{
 /// The hashes of a value with and without the order of its arrays.
 type Hashes = [u64; 2];
 
+/// Another order of an array's elements.
+pub struct Permutation {
+    /// The index afterward of each element.
+    pub new_indexes: Vec<usize>,
+    /// Whether other orders within the elements give the same text, as for `[[1,2],[2,1]]`.
+    pub is_ambiguous: bool,
+}
+
 /// Finds the permutations of one pair of documents.
 #[derive(Default)]
 pub struct PermutationSearch {
@@ -31,14 +39,14 @@ fn is_container(value: &RawValue) -> bool {
 }
 
 impl PermutationSearch {
-    /// Returns the new index of each element, if each has a counterpart and any has moved. The elements are at
+    /// Returns a permutation if each element has a counterpart and any has moved. The elements are at
     /// `depth`, and `declarations` are those of their array.
     pub fn find_permutation(
         &mut self,
         elements: &[Vec<&RawValue>; 2],
         depth: usize,
         declarations: &Declarations<'_>,
-    ) -> Option<Vec<usize>> {
+    ) -> Option<Permutation> {
         let [old, new] = elements;
         let mut differences = old.iter().zip(new).filter(|(old, new)| old.get() != new.get());
         if old.len() != new.len() || differences.nth(1).is_none() {
@@ -62,7 +70,9 @@ impl PermutationSearch {
                 self.hash_shared_values(element, root, depth, &declarations, shared_paths)
             }))
         });
-        pair_hashes(&hashes).filter(|indexes| !indexes.is_sorted())
+        let new_indexes = pair_hashes(&hashes).filter(|indexes| !indexes.is_sorted())?;
+        let is_ambiguous = hashes[0].iter().zip(&hashes[1]).all(|(old, new)| old[1] == new[1]);
+        Some(Permutation { new_indexes, is_ambiguous })
     }
 
     /// Omits the declared values, and the names whose path is not among `shared_paths`.

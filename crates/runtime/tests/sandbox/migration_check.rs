@@ -172,6 +172,12 @@ fn a_removed_field_needs_a_declaration_unless_it_has_its_default() {
         (r#"{"a":1,"fee":3}"#, "{}", r#"{"a":1}"#, ["/fee", "/fee"]),
         (r#"{"rates":{"x":1}}"#, "{}", r#"{"rates":{}}"#, ["/rates/x", "/rates/x"]),
         (entries, entries, r#"{"ids":{"k":{"a":1}}}"#, ["/ids/*/b", "none"]),
+        (
+            r#"{"l":[{"b":0},{}]}"#,
+            r#"{"l":[{},{"b":0}]}"#,
+            r#"{"l":[{},{"b":1}]}"#,
+            ["/l/*/b", "/l/*/b"],
+        ),
         (r#"{"ids":{"k":0}}"#, r#"{"ids":{}}"#, r#"{"ids":{}}"#, ["/ids/*", "/ids/*"]),
     ] {
         assert_eq!(
