@@ -101,3 +101,25 @@ probe of its level has decided.
 
 **Evidence.** `properties.rs` generates pairs of state types, runs the check on them, and compares its verdict with one that knows the
 types. It also requires that the printed paths suffice, and that an added field and its rollback need none.
+CI runs 3,000 cases of each property, and 1 million passed once. Five planted defects failed after 6 to 741 cases: every reordered array as
+a set, no test for a gained name, no test for zero, no comparison of answers, and any length of an array. Longer runs found two real
+defects. A zero passed as removed although another element of its array had gained it, and a list of equal sets failed the probe of a set
+beside it.
+
+**Cost.** CPU time and peak memory of the comparison alone, with its two inputs, in a debug build on a busy machine, one run each:
+
+| Shape | Sizes in MB | Seconds | MB of memory |
+|---|---|---|---|
+| A reordered map whose entries gain a field | 2, 8, 35 | 0.2, 0.9, 4.3 | 18, 72, 241 |
+| Every entry changed, below a name of up to 1 MB | 1, 5, 20 | 0.2, 0.9, 4.2 | 28, 104, 426 |
+| One reversed array | 0.7, 3, 12 | 0.1, 0.6, 2.1 | 17, 61, 289 |
+| A reversed pair in every entry | 1, 4, 17 | 0.5, 2.2, 10.6 | 43, 169, 649 |
+| One change below 60 arrays | 0.7, 3, 12 | 0.3, 1.2, 4.8 | 11, 34, 118 |
+| A binary tree, 33 to 41 levels deep, whose leaves gain a field | 1, 4, 17 | 2.6, 12, 52 | 26, 93, 363 |
+
+The tree first took 12, 61 and 311 s, because each level hashed all levels below it again. A whole dry run of an SDK guest with 5,000, 20,000
+and 80,000 cards, each with a hash set, took 0.4, 1.4 and 6.0 s of CPU time.
+
+**What remains.** Each level parses its text again, which is the tree's remaining factor; one pass that indexes the brackets would remove it.
+The comparison's memory, up to 40 times the export, is not in the agent's credit for a migration. An agent also runs the check when it
+replays a committed migration, where nothing reads its verdict.

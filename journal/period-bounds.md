@@ -37,3 +37,12 @@ which would change the data, so only the arrow is replaced there.
 
 The browser's time to wrap one paragraph grows faster than its length. Cutting the record off would have hidden evidence, so the console splits
 it into blocks of 4,000 characters, and the browser lays out only those that are visible.
+
+The longest freeze of Chromium's page with one input and its equal output, on a busy machine, one run each:
+
+| Record of about 900 KB | Release 0.4 | With blocks |
+|---|---|---|
+| One letter, repeated | 4.5 s | 0.03 s |
+| A JSON array of 40,000 objects | 4.6 s | 0.07 s |
+| Hebrew words between digits | 35 s | 0.8 s |
+| Binary, shown in hex | 38 s | 0.7 s |
