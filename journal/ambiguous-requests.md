@@ -16,6 +16,13 @@ meant, and each fix of a guess had left a remainder. For each, the question was 
 | A late input in a restore's pause | Every append is a resend | One without an idempotency key is refused |
 | Kafka offset commits, kafkajs, HTTP commands | | Limits; see below |
 
+## The source of a restore
+
+`inherited_bytes` was 0 until a leader had written or read a checkpoint of the new backup, and the stubs of archived segments are copied in seconds.
+A leader now starts from the size of its store, and reports 0 only once a batch names a checkpoint without inherited objects. Null was rejected
+for that field, because scripts compare it with a number. After each election in a restored cluster, `status` asks for the source until the leader
+has read its backup.
+
 ## Cursor files
 
 Waiting for the pipe to drain proved only that the reader had the bytes. `| jq` also loses its buffer when it is killed, so the ambiguous use

@@ -26,3 +26,5 @@ value after the first buffer is not recognized, because a live stream of varying
 **A regression.** A model's independent test found that a live pipe's second record waited for a third line, because the
 check asked whether the input had ended. It now asks that only of a file. Test:
 `returns_each_base64_record_of_a_live_pipe_without_the_next`.
+
+**Later.** [An explicit design](../ambiguous-requests.md) replaced this detector and its remainder.

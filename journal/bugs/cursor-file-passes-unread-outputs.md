@@ -31,3 +31,5 @@ Two waits of at least 0.1 ms for each batch. With `--cursor-file`, the command n
 ## Tests
 
 `a_cursor_file_does_not_pass_lines_that_the_reader_of_a_pipe_discards` and its `socket` form in `crates/cli/tests/cluster/interface/cursors.rs`.
+
+**Later.** [An explicit design](../ambiguous-requests.md) replaced this wait and its remainder.

@@ -43,3 +43,5 @@ The expected failures are `a_delayed_commit_whose_close_is_withheld_does_not_ove
 **A regression of the probe.** A model's independent test found that any later connection's commit during the probe
 refused a live admin client. Only a change that the request would replace does so now. Test:
 `a_commit_during_a_probe_fences_only_its_own_partition`.
+
+**Later.** [Another attempt](../ambiguous-requests.md) has the current state of the remainder.

@@ -35,3 +35,5 @@ either: kafkajs locks each broker separately, so the calls overlap at any failov
 **Tests.** In `interface::kafka::repetitions`: `only_an_equal_batch_is_acknowledged_under_an_earlier_sequence`,
 `a_delayed_batch_is_not_saved_after_its_sequence_was_reused`, and the expected failure
 `a_retry_under_the_next_sequence_of_its_epoch_is_saved_once`.
+
+**Later.** [Another attempt](../ambiguous-requests.md) has the current state of the remainder.

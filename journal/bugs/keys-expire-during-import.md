@@ -18,3 +18,5 @@ records again. A record that a lookup finds is no longer sent, and its receipt c
 records are looked up a second time instead of sent, so their receipts need no memory.
 
 **Tests.** `saves_nothing_after_the_keys_expire_during_a_pipe` and `saves_nothing_twice_if_the_keys_expire_after_their_lookup`.
+
+**Later.** [An explicit design](../ambiguous-requests.md) replaced this second lookup and its remainder.

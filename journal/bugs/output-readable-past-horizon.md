@@ -1,4 +1,4 @@
-# An output stays readable just past the horizon (open)
+# An output stays readable just past the horizon
 
 **Found by** a model's comparison of the documents' promises.
 
@@ -25,3 +25,5 @@ Keeping every mark was tried. The test passes, since its outputs are a second ap
 A busy shard would hold 346 million marks at 400 days, or 5.5 GB in memory, and every checkpoint would encode them. It would also have the first row's effect.
 
 **Test.** `expires_each_output_at_the_horizon`, which is expected to fail.
+
+**Later.** [Another attempt](../ambiguous-requests.md) has the current state of the remainder.

@@ -27,3 +27,5 @@ A bounded state cannot tell all earlier imports from new ones, so a larger or de
 line in the hash, an edited file and an unrelated one under a reused prefix would both be refused, and release 0.3 accepts the second.
 
 **Tests.** `saves_nothing_after_all_keys_have_expired` and `an_import_expires_although_its_first_record_was_not_saved`.
+
+**Later.** [An explicit design](../ambiguous-requests.md) replaced this table and its remainder.

@@ -33,3 +33,5 @@ A pipe or a longer file has no such hash and is still refused, because a refusal
 sends the same requests whether `y` is the corrected `x` or another merchant's file, and the manual permits the latter. Comparing payloads
 does not separate them: two merchants can have equal records, and with `--key-field` the payload changes with the key.
 `saves_nothing_after_every_workload_key_has_changed` is the expected failure.
+
+**Later.** [An explicit design](../ambiguous-requests.md) replaced this search and its remainder.

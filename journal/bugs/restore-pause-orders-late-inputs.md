@@ -27,3 +27,5 @@ applications that it cannot reach; releasing those needs a separate end of the p
 **Tests.** `new_inputs_follow_the_overdue_timers_of_a_restore_without_a_pause` and
 `endless_messages_that_can_reach_no_timer_do_not_hold_the_overdue_timers`. The expected failures are `wrong-late-input-cancels-overdue-timer` and
 `hang-message-chain-holds-restored-timers`.
+
+**Later.** [Another attempt](../ambiguous-requests.md) has the current state of the remainder.

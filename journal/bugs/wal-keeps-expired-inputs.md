@@ -27,3 +27,5 @@ gets a successor for that reason. A quiet node also starts one file in each hour
 For expiry, `an_idle_wal_erases_its_released_entries`, `no_file_expires_on_a_full_disk` and
 `an_expired_file_keeps_its_entries_until_their_release_and_the_wal_stays_bounded`.
 `a_wal_erases_a_released_entry_within_a_short_horizon` is expected to fail.
+
+**Later.** [Another attempt](../ambiguous-requests.md) has the current state of the remainder.

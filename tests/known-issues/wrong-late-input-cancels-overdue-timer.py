@@ -1,5 +1,5 @@
 """A timer becomes due after the old cluster has stopped. An input that cancels it is first sent
-after that deadline, in the restore's pause. The
+after that deadline, in the restore's pause and with an idempotency key. The
 timer precedes that input, and the state at a time between the two includes the timer or reports
 it as unfired. Control: the input is sent after `resume --all`."""
 
@@ -56,7 +56,9 @@ def check_late_input(is_control: bool) -> Result:
             read_states("paused")
             if is_control:
                 cluster.read_command_output("resume", "--all")
-            cluster.append_records("events", [("k0", b"c 8 0")])
+            cluster.read_command_output(
+                "append", "events", "k0", "--data", "c 8 0", "--idempotency-key", "late"
+            )
             cluster.read_command_output("resume", "--all")
             require(
                 cluster.measure_call("events", "k0", 40) < 40, "k0 has no output after the restore"

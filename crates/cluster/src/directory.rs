@@ -356,7 +356,14 @@ fn build_cluster_map(
             .filter(|application| delays_appends || application.can_send)
             .map(|application| (application.app, application.latest_deployment))
             .collect();
-        map.drain_policy = DrainPolicy { delays_appends, exempt_deployments };
+        let timer_free = timer_free_applications.iter();
+        let timer_free_deployments = Some(
+            timer_free
+                .map(|application| (application.app, application.latest_deployment))
+                .collect(),
+        );
+        map.drain_policy =
+            DrainPolicy { delays_appends, exempt_deployments, timer_free_deployments };
         map.origin_cluster_id.get_or_insert_with(|| config.sources[0].cluster_id.clone());
     }
     map.nodes = nodes.iter().map(describe_node).collect();

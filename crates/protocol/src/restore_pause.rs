@@ -30,13 +30,27 @@ pub struct DrainPolicy {
     /// Applications that can neither set a timer nor send, even indirectly, to one that can. The drain
     /// ignores them. Each has its latest deployment at the restored time.
     pub exempt_deployments: BTreeMap<AppId, DeploymentId>,
+    /// The same for all such applications, also those that the drain awaits. The others accept only
+    /// inputs with an idempotency key during the pause. `None` in a restore by an earlier release.
+    #[serde(default, with = "crate::version::optional_since_v5")]
+    pub timer_free_deployments: Option<BTreeMap<AppId, DeploymentId>>,
 }
 
 impl ClusterMap {
     /// Returns the applications that the drain ignores. A later deployment of one can connect the
     /// others to a timer too.
     pub fn list_drain_exempt_apps(&self) -> BTreeSet<AppId> {
-        let deployments = &self.drain_policy.exempt_deployments;
+        self.list_unchanged_apps(&self.drain_policy.exempt_deployments)
+    }
+
+    /// Returns whether, during the pause, `app` refuses an input that cannot be a resent one.
+    pub fn accepts_only_resends(&self, app: AppId) -> bool {
+        let deployments = self.drain_policy.timer_free_deployments.as_ref();
+        deployments.is_some_and(|deployments| !self.list_unchanged_apps(deployments).contains(&app))
+    }
+
+    /// Returns no application unless all of them still have these `deployments`.
+    fn list_unchanged_apps(&self, deployments: &BTreeMap<AppId, DeploymentId>) -> BTreeSet<AppId> {
         let is_current = deployments.iter().all(|(app, deployment)| {
             let application = self.applications.get(app.0 as usize);
             application.is_some_and(|application| application.latest_deployment == *deployment)

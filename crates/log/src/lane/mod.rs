@@ -245,6 +245,7 @@ impl Lane {
 
     fn run_periodic_checks(&mut self) {
         self.create_placed_replicas();
+        self.state.info.node.wal.set_audit_horizon(self.state.info.map.retention.audit_horizon);
         for (group, index) in self.state.info.node.wal.list_groups_to_checkpoint() {
             if let Some(replica) = self.replicas.get_mut(&group) {
                 replica.unpin_wal(&self.state.info, &mut self.state.peers, index);

@@ -218,6 +218,36 @@ async fn endless_messages_that_can_reach_no_timer_do_not_hold_the_overdue_timers
 }
 
 #[tokio::test]
+async fn the_pause_refuses_an_input_without_an_idempotency_key_that_can_reach_a_timer() {
+    let directory = tempfile::tempdir().unwrap();
+    let (mut fixture, time) = create_overdue_backup(directory.path()).await;
+    fixture.restore_paused_cluster(Some(time), None);
+    let append_capture = async |app: &str, key: &str| {
+        fixture.send(&format!("POST /v1/apps/{app}/workloads/{key}/inputs"), "capture").await
+    };
+    // The gateway can put the resent input into the same batch as the new ones.
+    let (direct, forwarded, _) = tokio::join!(
+        append_capture("payments", "direct"),
+        append_capture("forwarder", "front"),
+        append_action(&fixture, "shop", "capture")
+    );
+    for reply in [direct, forwarded] {
+        assert_eq!(
+            reply.assert_error(403, "permission_denied", "resume --all")["outcome"],
+            "not_saved"
+        );
+    }
+    append_capture("echo", "other").await.parse_json();
+    fixture.run_checked("resume --all").await;
+    append_capture("payments", "direct").await.parse_json();
+    let is_captured = async || read_outputs(&fixture, "direct").await.contains("captured");
+    wait_until("the late capture is processed", is_captured).await.unwrap();
+    assert_eq!(read_outputs(&fixture, "direct").await, "expired\ncaptured\n");
+    fixture.run_checked("state payments shop").await;
+    assert_eq!(read_outputs(&fixture, "shop").await, "captured\n");
+}
+
+#[tokio::test]
 async fn new_inputs_follow_the_overdue_timers_of_a_restore_without_a_pause() {
     let directory = tempfile::tempdir().unwrap();
     let (mut fixture, time) = create_overdue_backup(directory.path()).await;
