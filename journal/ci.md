@@ -36,6 +36,9 @@ signal before `exec`. That process had 1.2 GB, over 500 threads, 8 million page 
 fits a copy-on-write fault for each page after each fork. It also holds every test's clients and proxies, so all tests stall together. In the
 same minutes, the same disk fault tests passed in a second process that ran three at once. A plain `cargo test` therefore keeps its old limit.
 
+Compilers and model checks first ran at a nice value of 10, but that is also the value of a node's maintenance and backup threads. They now run
+at 19, and the simulations on the critical path at 15. The effect of that alone was not measured.
+
 | Rejected | Why |
 |---|---|
 | cargo-nextest, with one pool for all executables | It would shorten the path by the CPU-bound executables, but the README's command needs only Rust, and CI must run that command. Cargo's runner setting gives the same isolation |
@@ -54,6 +57,7 @@ tests, 7 failed. With stops of up to 2 s, only the first of them did; eight othe
 | `poisoned_workload_does_not_starve_its_neighbors` | The poisoned workload has a step after about 3 s | Waits for it up to the promised 15 s |
 | `assert_problem` | One `status` reaches all log nodes in time | Asks again only while the check fails and names a silent node |
 | Every fault scenario (failed under load, without stops) | Some state query was answered before the end | Waits for one |
+| The first deployment in a known issue's script (failed under load) | It takes under 30 s, also with 96 shards | 120 s |
 | Three tests of a refusal, one of which had failed in CI | The refusal arrives within a timeout of 2 or 3 s | 10 s, during which the request must stay refused |
 
 Six of the seven changed tests that were repeated passed 3 of 3 runs under the same stops. The poisoned workload's did not; see below.
@@ -63,8 +67,9 @@ Six of the seven changed tests that were repeated passed 3 of 3 runs under the s
 - The tests of a poisoned and of a hot neighbor check the promised 15 s with one agent. On two cores of their own, the longest stall was 0.5 to
   1.8 s in 4 runs. At a load of 360 it was 8 to 20 s, and 3 of 6 runs failed. With the stops it reached 45 s, for 7 or 8 of 48 workloads, which is
   one shard's share. The logs show repeated changes of that shard's leader. That may be a defect under starvation; the limits are unchanged.
-- Four tests failed under the stops and are unchanged. Two measure a benchmark of 2 or 3 s: `twice_the_sustainable_rate_meets_backpressure` and
-  `parts_run_against_one_cluster_and_refuse_a_used_seed`. Two exceeded a wait of 60 s: `a_message_loop_is_paused_until_a_deployment_ends_it`
-  and `status_asks_for_the_source_until_the_first_checkpoint_has_counted_its_objects`.
+- Three tests failed under the stops and are unchanged. Two measure a benchmark of 2 or 3 s: `twice_the_sustainable_rate_meets_backpressure` and
+  `parts_run_against_one_cluster_and_refuse_a_used_seed`. One exceeded a wait of 60 s: `a_message_loop_is_paused_until_a_deployment_ends_it`.
+- `status_asks_for_the_source_until_the_first_checkpoint_has_counted_its_objects` looked like another slow wait, but was a race: only a checkpoint
+  after its append creates a segment to archive. It failed 8 of 12 runs without stops, and 0 of 16 with a restore window of 8 s.
 - The two known issues that require a stall of 15 s do not depend on luck: one has a link that needs over 40 s, and the other waits for a dead node.
 - On two cores, the checks run in turn, and their CPU time alone exceeds an hour.
