@@ -1,6 +1,6 @@
 # A large module on slow links stalls other applications
 
-**Found by** a model's independent test of the fix in elections-on-slow-links.md. The bug is open.
+**Found by** a model's independent test of the fix in elections-on-slow-links.md.
 
 **Symptom.** With 24 shards and links of 12 Mbit/s, the deployment of 3 MiB made another application's calls wait for 15 s and more, and
 followers suspected their leaders 166 to 197 times.
@@ -10,8 +10,4 @@ followers suspected their leaders 166 to 197 times.
 connection to each peer. Followers suspect such a leader as slow or silent. With 6 MiB, single entries also delayed the metadata group by
 minutes amid such suspicions, which was not examined further.
 
-**Not tried.** A fix sends the module to each node once, outside the logs, and proposes only its hash. That changes the format, checkpoints
-and the backup. Installing in one shard at a time would still stall a lane for two copies' transfer each time, and lengthen `deploy`.
-
-**Test.** `tests/known-issues/stall-module-transfer-delays-other-applications.py` is the expected failure. It uses 96 shards and 1 MiB,
-so that the links alone guarantee the stall.
+**Fix.** [Modules leave the Raft log](../blobs.md).

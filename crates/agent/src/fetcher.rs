@@ -1,7 +1,7 @@
 //! An agent's outstanding reads from one shard: histories, snapshot chunks and modules.
 
 use std::{
-    collections::{BTreeMap, VecDeque},
+    collections::{BTreeMap, BTreeSet, VecDeque},
     time::Duration,
 };
 
@@ -10,15 +10,14 @@ use tailfold_protocol::{
     AppId, ChunkOffset, ConnectionId, DeploymentId, Error, InputOffset, MonotonicTime, RequestId,
     WorkloadIndex,
     agent::AgentMessage,
-    blob::BlobDownload,
     machine::Network,
-    message::Response,
-    message::{Message, Request},
-    shard::ShardResponse,
-    shard::{ShardRequest, WorkloadQuery, WorkloadRef},
+    message::{Message, Request, Response},
+    shard::{ShardRequest, ShardResponse, WorkloadQuery, WorkloadRef},
 };
 
-use crate::{application_table::ApplicationTable, port::Port, priority::Priority};
+use crate::{
+    application_table::ApplicationTable, host::Host, port::Port, priority::Priority, scope::Catalog,
+};
 
 /// Bounds an application's concurrent restores of one priority in a shard.
 const MAX_HISTORY_REQUESTS: usize = 64;
@@ -55,11 +54,11 @@ pub struct Fetcher {
     histories: BTreeMap<WorkloadIndex, RestoreRequest>,
     /// By [`Priority`].
     history_counts: ApplicationTable<[usize; 2]>,
-    /// Not yet sent. Modules precede chunks.
+    /// The chunks that are not yet requested.
     queued: BTreeMap<AppId, VecDeque<Resource>>,
+    /// The modules that the shard needs, and of which it has no request outstanding.
+    needed_modules: BTreeSet<(AppId, DeploymentId)>,
     sent: BTreeMap<RequestId, (Resource, MonotonicTime)>,
-    /// The modules of which a part has arrived.
-    downloads: BTreeMap<(AppId, DeploymentId), BlobDownload>,
     last_request_id: RequestId,
     /// What the bulk connection had received at the last poll, and when that count last changed.
     progress: (u64, MonotonicTime),
@@ -116,13 +115,12 @@ impl Fetcher {
     }
 
     pub fn request_resource(&mut self, resource: Resource) {
-        let queue = self.queued.entry(resource.get_app()).or_default();
-        if let Resource::Chunk { .. } = resource {
-            queue.push_back(resource);
-        } else if !queue.contains(&resource)
-            && !self.sent.values().any(|(sent, _)| *sent == resource)
-        {
-            queue.push_front(resource);
+        match resource {
+            Resource::Chunk { app, .. } => self.queued.entry(app).or_default().push_back(resource),
+            Resource::Module { .. } if self.sent.values().any(|(sent, _)| *sent == resource) => {}
+            Resource::Module { app, deployment } => {
+                self.needed_modules.insert((app, deployment));
+            }
         }
     }
 
@@ -139,23 +137,20 @@ impl Fetcher {
     pub fn handle_response(
         &mut self,
         now: MonotonicTime,
+        (host, catalog): (&mut Host, &Catalog),
         id: RequestId,
         result: Result<Response, Error>,
     ) -> Option<(Resource, Result<Bytes, Error>)> {
         let (resource, sent_at) = self.sent.remove(&id)?;
-        let download = match resource {
-            Resource::Module { app, deployment } => self.downloads.remove_entry(&(app, deployment)),
-            _ => None,
-        };
-        let content = result.and_then(|response| match (response, download) {
+        let content = result.and_then(|response| match (response, resource) {
             (Response::Shard(ShardResponse::Bytes(content)), _) => Ok(Some(content)),
-            (Response::Shard(ShardResponse::ModuleRange(range)), Some((key, mut download))) => {
-                let content = download.add_range(&range, now.duration_since(sent_at))?;
-                if content.is_none() {
-                    self.downloads.insert(key, download);
-                    self.request_resource(resource);
-                }
-                Ok(content)
+            (
+                Response::Shard(ShardResponse::ModuleRange(range)),
+                Resource::Module { app, deployment },
+            ) => {
+                let Some((_, key)) = catalog.get(&(app, deployment)) else { return Ok(None) };
+                self.request_resource(resource);
+                host.module_downloads.add_range(key, &range, now.duration_since(sent_at))
             }
             _ => Err(Error::InvalidRequest("expected a response with bytes".into())),
         });
@@ -165,6 +160,7 @@ impl Fetcher {
     pub fn send_requests(
         &mut self,
         now: MonotonicTime,
+        (host, catalog): (&mut Host, &Catalog),
         port: &mut Port,
         network: &mut dyn Network,
     ) {
@@ -172,31 +168,50 @@ impl Fetcher {
         if received_bytes != self.progress.0 {
             self.progress = (received_bytes, now);
         }
-        for (app, queue) in &mut self.queued {
-            while !queue.is_empty()
-                && self.sent.values().filter(|(sent, _)| sent.get_app() == *app).count()
+        let Self { queued, needed_modules, sent, last_request_id, .. } = self;
+        let mut send_request = |sent: &mut BTreeMap<_, _>,
+                                network: &mut dyn Network,
+                                (connection, group),
+                                resource,
+                                request| {
+            *last_request_id = *last_request_id + 1;
+            let (id, request) = (*last_request_id, Request::Shard(request));
+            sent.insert(id, (resource, now));
+            network.send(connection, &Message::Request { id, group, request });
+        };
+        needed_modules.retain(|&(app, deployment)| {
+            let key = catalog.get(&(app, deployment)).map(|(_, key)| *key);
+            let Some(key) = key.filter(|key| !host.has_module(key)) else { return false };
+            let Some(connection) = port.open_bulk(now, network) else { return true };
+            let range = host.module_downloads.claim_range(now, key, port.shard);
+            if range.is_some() {
+                let request = ShardRequest::GetModule { app, deployment, range };
+                send_request(
+                    sent,
+                    network,
+                    (connection, port.shard),
+                    Resource::Module { app, deployment },
+                    request,
+                );
+            }
+            range.is_none()
+        });
+        for (app, queue) in queued {
+            while let Some(&resource @ Resource::Chunk { workload, offset, .. }) = queue.front()
+                && sent.values().filter(|(sent, _)| sent.get_app() == *app).count()
                     < MAX_CHUNK_REQUESTS
                 && let Some(connection) = port.open_bulk(now, network)
-                && let Some(resource) = queue.pop_front()
             {
-                let request = match resource {
-                    Resource::Module { app, deployment } => {
-                        let download = self.downloads.entry((app, deployment)).or_default();
-                        ShardRequest::GetModule {
-                            app,
-                            deployment,
-                            range: Some(download.get_next_range()),
-                        }
-                    }
-                    Resource::Chunk { workload, offset, .. } => ShardRequest::Read {
-                        workload: WorkloadRef::Index(workload),
-                        query: WorkloadQuery::Chunk { offset },
-                    },
-                };
-                self.last_request_id = self.last_request_id + 1;
-                let (id, request) = (self.last_request_id, Request::Shard(request));
-                self.sent.insert(id, (resource, now));
-                network.send(connection, &Message::Request { id, group: port.shard, request });
+                queue.pop_front();
+                let (workload, query) =
+                    (WorkloadRef::Index(workload), WorkloadQuery::Chunk { offset });
+                send_request(
+                    sent,
+                    network,
+                    (connection, port.shard),
+                    resource,
+                    ShardRequest::Read { workload, query },
+                );
             }
         }
         self.queued.retain(|_, queue| !queue.is_empty());
@@ -214,7 +229,12 @@ impl Fetcher {
     /// whose history requests are lost. Requests on `surviving` remain.
     pub fn reset_requests(&mut self, surviving: Option<ConnectionId>) -> Vec<WorkloadIndex> {
         for (resource, _) in std::mem::take(&mut self.sent).into_values().rev() {
-            self.queued.entry(resource.get_app()).or_default().push_front(resource);
+            match resource {
+                Resource::Chunk { app, .. } => {
+                    self.queued.entry(app).or_default().push_front(resource)
+                }
+                Resource::Module { .. } => self.request_resource(resource),
+            }
         }
         let lost =
             self.histories.extract_if(.., |_, request| Some(request.connection) != surviving);
@@ -225,6 +245,9 @@ impl Fetcher {
     }
 
     pub fn is_idle(&self) -> bool {
-        self.histories.is_empty() && self.queued.is_empty() && self.sent.is_empty()
+        self.histories.is_empty()
+            && self.queued.is_empty()
+            && self.needed_modules.is_empty()
+            && self.sent.is_empty()
     }
 }

@@ -69,6 +69,7 @@ pub struct Host {
     pub replay_budget: ReplayBudget,
     /// Wait for [`Self::free_instances`].
     pub discarded_instances: Vec<WorkloadInstance>,
+    pub module_downloads: crate::module_downloads::ModuleDownloads,
     runtime: Runtime,
     executor: Arc<dyn Executor>,
     /// By deployment digest. `None` during compilation.
@@ -115,6 +116,7 @@ impl Host {
             discarded_instances: Vec::new(),
             runtime,
             executor,
+            module_downloads: Default::default(),
             programs: BTreeMap::new(),
             compilation_count: 0,
             invalid_modules: BTreeMap::new(),
@@ -208,6 +210,7 @@ impl Host {
 
     pub fn compile_module(&mut self, deployment: Deployment, module: Bytes) {
         let (key, runtime) = (deployment.compute_program_key(), self.runtime.clone());
+        self.module_downloads.remove_download(&key);
         if !self.has_module(&key) {
             self.programs.insert(key, None);
             self.compilation_count += 1;

@@ -19,6 +19,7 @@ mod load_meter;
 mod loop_time;
 mod machine;
 mod memory;
+mod module_downloads;
 mod node;
 mod port;
 mod preloader;

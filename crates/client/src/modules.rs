@@ -46,7 +46,7 @@ impl Client {
         module: &Bytes,
         digest: Digest,
     ) -> Result<Bytes, Error> {
-        if module.len() <= MIN_RANGE_BYTES as usize || !tailfold_protocol::blob::ARE_MODULES_BLOBS {
+        if module.len() <= MIN_RANGE_BYTES as usize {
             return Ok(module.clone());
         }
         let mut version = self.get_cluster_map().active_version;

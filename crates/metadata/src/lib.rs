@@ -153,9 +153,9 @@ impl Metadata {
             return self.propose_change(context, request);
         };
         Error::check_size("the module in one request", module.len(), MAX_INLINE_MODULE_BYTES)?;
-        if active_version < FormatVersion::V5 || !tailfold_protocol::blob::ARE_MODULES_BLOBS {
+        if active_version < FormatVersion::V5 {
             if decode_reference(module).is_some() {
-                return Err(Error::InvalidRequest("the module is a reference".into()));
+                active_version.require(FormatVersion::V5, "a reference to a module")?;
             }
             if let Change::Deploy { module, limits, .. } = &request.change {
                 verify_module(module, limits)?;
@@ -279,8 +279,7 @@ impl Metadata {
                 let digest = deployment.module_hash;
                 // A module from before version 5 is no blob, and is sent with its first deployment.
                 let module = if consensus.has_blob(digest)
-                    || (tailfold_protocol::blob::ARE_MODULES_BLOBS
-                        && metadata.map.active_version >= FormatVersion::V5
+                    || (metadata.map.active_version >= FormatVersion::V5
                         && metadata.applications.repeats_module(app, &deployment))
                 {
                     encode_reference(digest)

@@ -10,8 +10,6 @@ use serde::{Deserialize, Serialize};
 
 use crate::{Digest, Error, limits::MAX_MODULE_BYTES};
 
-/// Off until the simulator has verified it.
-pub const ARE_MODULES_BLOBS: bool = false;
 const REFERENCE_MARKER: &[u8] = b"\0blob";
 /// The size of a transfer's first range, and of its smallest.
 pub const MIN_RANGE_BYTES: u32 = 8 << 10;

@@ -9,7 +9,7 @@ pub const MAX_IDEMPOTENCY_KEY_BYTES: usize = 256;
 /// The longest application name or token name.
 pub const MAX_NAME_BYTES: usize = 64;
 /// The largest module, before and after instrumentation.
-pub const MAX_MODULE_BYTES: usize = 8 << 20;
+pub const MAX_MODULE_BYTES: usize = 64 << 20;
 /// The largest module that one request or entry holds, which is the limit before format version 5.
 pub const MAX_INLINE_MODULE_BYTES: usize = 8 << 20;
 /// The largest encoded batch in one append request.

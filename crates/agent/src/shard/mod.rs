@@ -160,7 +160,11 @@ impl Shard {
         result: Result<Response, Error>,
     ) {
         let (mut scope, slots, queues) = self.enter_scope(environment);
-        let Some(response) = scope.fetcher.handle_response(scope.now, id, result) else { return };
+        let Some(response) =
+            scope.fetcher.handle_response(scope.now, (scope.host, scope.catalog), id, result)
+        else {
+            return;
+        };
         match response {
             (Resource::Module { app, deployment }, Ok(module)) => {
                 if let Some((deployment, _)) = scope.catalog.get(&(app, deployment)) {
@@ -212,9 +216,9 @@ impl Shard {
         let (mut scope, slots, queues) = self.enter_scope(environment);
         queues.flush_dirty_slots(&mut scope, slots);
         let run_deadline = queues.run_slots(&mut scope, slots, budget_ns);
-        let Scope { now, network, port, fetcher, uploader, .. } = scope;
+        let Scope { now, host, catalog, network, port, fetcher, uploader, .. } = scope;
         port.send_report(network);
-        fetcher.send_requests(now, port, network);
+        fetcher.send_requests(now, (host, catalog), port, network);
         let upload_deadline = uploader.send_parts(now, port, network);
         select_earliest(
             run_deadline,

@@ -284,7 +284,7 @@ async fn continues_with_takeovers_while_the_archive_is_down() -> Result<()> {
     let data_directory = &fixture.list_data_directories()[0];
     let command = format!("inspect --verify {}", data_directory.display());
     assert_eq!(run_json_command(&command).await?["errors"], serde_json::json!([]));
-    let path = &list_files(data_directory, "blob")[0];
+    let path = &fs::read_dir(data_directory.join("blobs"))?.next().unwrap()?.path();
     let mut content = fs::read(path)?;
     content[100] ^= 1;
     fs::write(path, content)?;

@@ -39,23 +39,35 @@ impl Simulation {
     }
 }
 
+/// Format version 4 stays active, in which each group's store has its modules as files.
+fn start_in_version_4(seed: u64, log_node_count: u32) -> Result<Simulation, Violation> {
+    start_adapted_simulation(seed, |profile| {
+        (profile.log_node_count, profile.replica_count) = (log_node_count, 3);
+        profile.variant = crate::Variant::Upgrade;
+    })
+}
+
 #[test]
 fn a_follower_catches_up_from_a_leader_with_damaged_workload_runs_and_modules() {
-    run_scenario(3, 3, |simulation, nodes| {
-        simulation.create_lagging_majority(nodes)?;
-        for extension in ["workloads", "blob"] {
-            let paths = simulation.list_shard_files(nodes[0], extension);
-            assert!(!paths.is_empty(), "the leader has no {extension} file");
-            for path in paths {
-                simulation.world.get_host(nodes[0]).disk.flip_bit(&path, 200);
+    run_scenario_from(
+        |seed| start_in_version_4(seed, 3),
+        |simulation, nodes| {
+            simulation.create_lagging_majority(nodes)?;
+            for extension in ["workloads", "blob"] {
+                let paths = simulation.list_shard_files(nodes[0], extension);
+                assert!(!paths.is_empty(), "the leader has no {extension} file");
+                for path in paths {
+                    simulation.world.get_host(nodes[0]).disk.flip_bit(&path, 200);
+                }
             }
-        }
-        simulation.heal_network();
-        simulation.wait_for_message(nodes[1], |body| matches!(body, RaftBody::Compacted { .. }))?;
-        simulation.require_progress()?;
-        simulation.start_node(nodes[2])?;
-        simulation.require_convergence()
-    });
+            simulation.heal_network();
+            simulation
+                .wait_for_message(nodes[1], |body| matches!(body, RaftBody::Compacted { .. }))?;
+            simulation.require_progress()?;
+            simulation.start_node(nodes[2])?;
+            simulation.require_convergence()
+        },
+    );
 }
 
 #[test]
@@ -151,34 +163,43 @@ fn a_voter_that_has_just_died_does_not_count_as_an_intact_copy() {
 
 #[test]
 fn a_new_learner_takes_no_damaged_file_while_a_follower_has_it_intact() {
-    run_scenario(4, 3, |simulation, nodes| {
-        // Only the transfer finds the damage, so the leader cannot repair it before.
-        simulation.world.config.store.scrub_bytes_per_second = 0;
-        simulation.disable_log_tails(&simulation.list_log_nodes())?;
-        let spare =
-            simulation.list_log_nodes().into_iter().find(|node| !nodes.contains(node)).unwrap();
-        let leader = simulation.get_leader();
-        let drained = *nodes.iter().find(|node| **node != leader).unwrap();
-        // No merge reads a module.
-        let path = simulation.list_shard_files(leader, "blob").pop().unwrap();
-        simulation.world.get_host(leader).disk.flip_bit(&path, 200);
-        simulation.apply_change(Change::SetDraining { node: drained, is_draining: true })?;
-        let deadline = simulation.world.scheduler.now + 20 * SECOND;
-        loop {
-            assert!(simulation.world.scheduler.now < deadline, "{spare} is not a voter after 20 s");
-            if let Some(status) = simulation.fetch_status(spare)? {
-                assert_eq!(status.corruption, None);
-                if status.voters.contains(&spare) {
-                    break;
+    run_scenario_from(
+        |seed| start_in_version_4(seed, 4),
+        |simulation, nodes| {
+            // Only the transfer finds the damage, so the leader cannot repair it before.
+            simulation.world.config.store.scrub_bytes_per_second = 0;
+            simulation.disable_log_tails(&simulation.list_log_nodes())?;
+            let spare =
+                simulation.list_log_nodes().into_iter().find(|node| !nodes.contains(node)).unwrap();
+            let leader = simulation.get_leader();
+            let drained = *nodes.iter().find(|node| **node != leader).unwrap();
+            // No merge reads a module.
+            let path = simulation.list_shard_files(leader, "blob").pop().unwrap();
+            simulation.world.get_host(leader).disk.flip_bit(&path, 200);
+            simulation.apply_change(Change::SetDraining { node: drained, is_draining: true })?;
+            let deadline = simulation.world.scheduler.now + 20 * SECOND;
+            loop {
+                assert!(
+                    simulation.world.scheduler.now < deadline,
+                    "{spare} is not a voter after 20 s"
+                );
+                if let Some(status) = simulation.fetch_status(spare)? {
+                    assert_eq!(status.corruption, None);
+                    if status.voters.contains(&spare) {
+                        break;
+                    }
                 }
+                simulation.run_for(SECOND / 500)?;
             }
-            simulation.run_for(SECOND / 500)?;
-        }
-        simulation.require_convergence()?;
-        simulation.run_for(SECOND)?;
-        assert!(!simulation.list_shard_files(leader, "blob").contains(&path), "{path:?} is kept");
-        Ok(())
-    });
+            simulation.require_convergence()?;
+            simulation.run_for(SECOND)?;
+            assert!(
+                !simulation.list_shard_files(leader, "blob").contains(&path),
+                "{path:?} is kept"
+            );
+            Ok(())
+        },
+    );
 }
 
 /// Drains the shard's only replica. With `has_damage`, one bit of its newest segment is flipped.

@@ -1,5 +1,6 @@
 //! Scripted replication scenarios. Durations are virtual, so a seed reproduces each one exactly.
 
+mod blobs;
 mod catch_up;
 mod clocks;
 mod commit_order;
@@ -52,10 +53,17 @@ fn start_simulation(
     log_node_count: u32,
     replica_count: u8,
 ) -> Result<Simulation, Violation> {
+    start_adapted_simulation(seed, |profile| {
+        (profile.log_node_count, profile.replica_count) = (log_node_count, replica_count)
+    })
+}
+
+fn start_adapted_simulation(
+    seed: u64,
+    adapt_profile: impl Fn(&mut Profile),
+) -> Result<Simulation, Violation> {
     let mut scheduler = Scheduler::new(seed);
-    let profile = Profile {
-        log_node_count,
-        replica_count,
+    let mut profile = Profile {
         shard_count: 1,
         lane_count: 1,
         short_audit_horizon: None,
@@ -63,6 +71,7 @@ fn start_simulation(
         max_network_latency: Duration::from_millis(1),
         ..Profile::generate(&mut scheduler)
     };
+    adapt_profile(&mut profile);
     Simulation::start(profile, scheduler)
 }
 
@@ -73,9 +82,16 @@ fn run_scenario(
     replica_count: u8,
     scenario: impl Fn(&mut Simulation, &[NodeId]) -> Result<(), Violation>,
 ) {
+    run_scenario_from(|seed| start_simulation(seed, log_node_count, replica_count), scenario);
+}
+
+fn run_scenario_from(
+    start: impl Fn(u64) -> Result<Simulation, Violation>,
+    scenario: impl Fn(&mut Simulation, &[NodeId]) -> Result<(), Violation>,
+) {
     for seed in 0..SEED_COUNT {
         let run_seed = || {
-            let mut simulation = start_simulation(seed, log_node_count, replica_count)?;
+            let mut simulation = start(seed)?;
             simulation.require_progress()?;
             simulation.require_convergence()?;
             simulation.measure_append_latency(6 * SECOND)?;

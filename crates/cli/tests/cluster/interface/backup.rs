@@ -510,27 +510,27 @@ async fn an_added_log_node_gets_the_source_although_the_other_directories_were_m
 }
 
 #[tokio::test]
-async fn a_restore_names_the_damaged_object_of_a_module() {
+async fn a_damaged_module_is_repaired_in_the_backup_or_named_by_its_restore() {
     let (mut fixture, archive) = start_fixture().await;
     wait_for_backup(&fixture).await;
-    // The election causes a checkpoint, which has the module as a file.
+    let [path] = &find_objects(archive.path(), "backup/blobs/")[..] else {
+        panic!("the groups do not share one copy")
+    };
+    let content = fs::read(path).unwrap();
+    fs::write(path, &content[1..]).unwrap();
+    let report = fixture.run_command("backup verify --json", "").await;
+    assert!(fs::read(path).unwrap() == content, "{}", report.get_text());
+
     fixture.cluster.kill_nodes();
-    let count_checkpoints = || find_objects(archive.path(), "metadata/checkpoints/").len();
-    let previous_count = count_checkpoints();
-    fixture.cluster.start_nodes().and_then(|()| fixture.cluster.wait_until_ready()).unwrap();
-    let is_uploaded = async || count_checkpoints() > previous_count;
-    wait_until("the metadata group has uploaded a checkpoint", is_uploaded).await.unwrap();
-    fixture.run_command("backup verify", "").await.get_text();
-    wait_for_backup(&fixture).await;
-    fixture.cluster.kill_nodes();
-    for path in find_objects(archive.path(), "metadata/files/") {
-        let mut content = fs::read(&path).unwrap();
-        // The first block follows a header of 12 bytes.
-        content[20] ^= 1;
-        fs::write(path, content).unwrap();
-    }
-    let reply = run_init(&fixture, archive.path(), "restored").await;
-    reply.assert_command_failure("the backup's object backup/metadata/files/");
+    fs::write(path, &content[1..]).unwrap();
+    fixture.restore_cluster(None, None).await;
+    let digest = path.file_name().unwrap().to_str().unwrap();
+    let is_named =
+        async || fixture.run_command("status --json", "").await.get_text().contains(digest);
+    wait_until("the status names the module", is_named).await.unwrap();
+    fixture.send("PUT /v1/apps/echo", ECHO_MODULE).await.parse_json();
+    append_keyed(&fixture, "a").await;
+    fixture.wait_until_healthy().await;
 }
 
 #[tokio::test]

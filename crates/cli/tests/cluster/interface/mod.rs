@@ -19,6 +19,7 @@ mod horizon;
 mod https;
 mod kafka;
 mod lagging_timestamps;
+mod large_modules;
 mod live_queries;
 mod lost_changes;
 mod memory_budgets;

@@ -1,0 +1,59 @@
+# Modules outside the Raft log
+
+**Problem.** Each shard fetched a module from the metadata group and replicated it as an entry, and each agent then fetched it once for
+every shard. With 24 shards, three log nodes, three agents and links of 12 Mbit/s, one deployment of 3 MiB made the log nodes send 560 MiB
+in 177 s, and another application's call waited for 60 s. A module also had to fit a frame, and was limited to 8 MiB.
+
+## Options
+
+| Option | Verdict |
+|---|---|
+| A cache by hash for the transfer only, with a copy in each group's store | Changes no checkpoint or backup. But a rebuild, the disk and the archive still have 25 copies, of up to 64 MiB each |
+| Hard links from each group's store to one file | Checkpoints and repairs work unchanged. The backup and the scrub still handle 25 copies, and one flipped bit starts 25 repairs |
+| One store for the node, and the digests in the manifest | The metadata group's manifests are still in version 1, and raising that changes its segments |
+| One store for the node, and the digests in the log's part of a checkpoint | Chosen. That part has its own version, and already travels with every transfer and backup |
+
+These were argued, and only the last was built.
+
+**An entry of its own names a blob.** The follower must know an entry's blobs before it acknowledges, without decoding the service's
+commands. `EntryKind::Blob` costs one comparison for each entry. Because a log has no gaps, the gate on that entry covers the deployment
+after it. The price is that a group keeps the blob of a deployment that is refused at apply. The leader makes its checks before it stages,
+so that needs a race.
+
+**The gate reuses `is_backlogged`.** Truncating an append before the entry would make the leader probe and resend in every round trip.
+A backlogged follower discards appends, and its leader pauses.
+
+**A blob that every node has lost opens the gate.** Otherwise one damaged module of a retired application would keep every new replica out
+for ever. The rule needs an answer from every log node, so a silent one keeps the gate closed.
+
+**A reference is a marker in the module's field.** A new field or variant would have changed four types and all their constructors, for
+the same bytes.
+
+**Uploads stay in the leader's memory,** for one application. Accepting a digest that the store already has would let the administrator of one
+application deploy, and then read, the module of another.
+
+**The range's size follows the delay.** The bulk budget starts at 2 MiB/s, which is above these links, and clients and agents have no
+budget. A fixed range of 64 KiB occupies such a link for 43 ms for each reader, and one of 16 KiB limits a path of 50 ms to 320 KB/s.
+
+## What each step gained
+
+`tests/known-issues/measure_module_transfer.py`, with the case above. These are single runs on a busy machine.
+
+| | Sent by the log nodes | Until `deploy` returns | Until 48 workloads have run | Longest call of another application |
+|---|---|---|---|---|
+| Release 0.4 | 564 MiB | 177 s | 178 s | 60 s |
+| Blobs on the log nodes | 244 MiB | 4.9 s | 61 s | 553 ms |
+| And one download for each agent | 20 MiB | 5.6 s | 12 s | 285 ms, and 127 ms when idle |
+
+The 20 MiB are five copies and the calls' own traffic.
+
+**A wrong guess.** The design counted 72 copies, between log nodes. The agents' 72 were found only because the measurement included the
+module's first use.
+
+## What remains
+
+- A group never releases a blob. Shared tables need an entry that does, and an expiry in the archive.
+- A blob is held in memory whole while it is received, verified or served. Tables should consist of blocks.
+- A blob is written in synced pieces of 1 MiB, outside the disk's bulk budget. Its source paces nothing, and relies on its readers.
+- A node does not repair a blob from the backup.
+- Only the metadata group's leader verifies the archive's blobs, which suffices while that group names all of them.
