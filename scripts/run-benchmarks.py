@@ -95,7 +95,29 @@ SCORER_CASES = {
     "restarts": "--utilization 70 --fault restart-agents",
     "deploy": "--utilization 70 --fault deploy",
 }
+STATES = (
+    "--guest scorer --work-us 500 --agent-cores 26-31 --shards 2 --rate 5000 --max-key-cores 0.25"
+)
+ONE_STATE = "--workloads 1 --large-state-size 1GB --rate 1000 --max-key-cores 1 --warmup 35s"
+STATE_CASES = {
+    "8B": "--workloads 500 --state-size 8",
+    "100KB": "--workloads 500 --state-size 100KB",
+    "1MB": "--workloads 500 --state-size 1MB",
+    "10MB": "--workloads 100 --state-size 10MB --warmup 15s",
+    "100MB": "--workloads 36 --state-size 100MB --warmup 20s",
+    "constants": "--workloads 500 --state-size 8 --constant-size 6MB --work-us 150",
+    "kill-third": "--workloads 36 --state-size 100MB --warmup 20s --fault kill-third-of-agents",
+    "1GB": ONE_STATE,
+    "1GB-kill": f"{ONE_STATE} --fault kill-owner-and-standby",
+    "evictions": "--workloads 1200 --state-size 1MB --rate 2500 --distribution uniform --warmup 15s"
+    " --tuning agent.max_instance_bytes=125000000",
+    "audits": "--workloads 4 --state-size 100MB --rate 2000 --audit-rate 1 --duration 1m",
+    "rewrites": "--workloads 24 --state-size 1MB --changed-size 1MB --rate 300 --fault kill-agent",
+    "hash-map": "--guest hash-map --workloads 24 --fault kill-agent",
+    "migration": "--workloads 200 --state-size 10MB --warmup 15s --fault deploy",
+}
 CASES = {
+    **{f"state/{name}": f"{STATES} {case}" for name, case in STATE_CASES.items()},
     **{f"fleet/{name}": f"{SCORERS} --fault none {case}" for name, case in SCORER_CASES.items()},
     **{f"load/{rate}k": f"--rate {rate * 1000} --agents 12" for rate in LOAD_RATES},
     **{

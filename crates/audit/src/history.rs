@@ -324,6 +324,29 @@ impl WorkloadHistory {
         }))
     }
 
+    /// Compares `replay`, which has folded up to `range.end`, with the state that a takeover would
+    /// restore there, if deltas contribute to that. Empties `range`.
+    pub async fn compare_stored_deltas(
+        &mut self,
+        mut replay: Replay,
+    ) -> Result<Replay, AuditError> {
+        self.range.start = self.range.end;
+        if self.delta_offset == InputOffset(0) {
+            return Ok(replay);
+        }
+        let offset = self.range.end;
+        let compare_states = move |mut restored: Replay| {
+            let [stored, replayed] =
+                [&mut restored, &mut replay].map(|state| state.workload.compute_state_digest());
+            let description =
+                format!("the deltas lead to state_digest={stored}, replayed_digest={replayed}");
+            (stored == replayed)
+                .then_some(replay)
+                .ok_or_else(|| create_mismatch(offset, description))
+        };
+        self.prepare_replay().await?.add_step(compare_states).run_steps(&self.auditor).await
+    }
+
     /// Returns the committed boundaries at the inputs in `range`.
     async fn load_migrations(
         &self,

@@ -58,11 +58,12 @@ impl Auditor {
         source: &WorkloadSource,
         report_progress: &(dyn Fn(u64) + Sync),
     ) -> Result<Verification, AuditError> {
-        let history = WorkloadHistory::open(self, source, Period::HORIZON).await?;
+        let mut history = WorkloadHistory::open(self, source, Period::HORIZON).await?;
         let replay = history.start_replay().await?;
         let start = replay.workload.get_position();
         let reader = history.create_reader(history.range.clone(), true);
         let replay = history.continue_replay(replay, reader, report_progress).await?;
+        let replay = history.compare_stored_deltas(replay).await?;
         let replay = history.fire_timers(replay, Timestamp(i64::MAX)).await?;
         let end = replay.workload.get_position();
         Ok(Verification {

@@ -39,9 +39,12 @@ pub struct ApplicationProgress {
 impl WorkloadSummary {
     fn add_workload(&mut self, index: WorkloadIndex, workload: &Workload) {
         let snapshots = &workload.snapshots;
-        let snapshot_lag = workload.position.next_input_offset.0 - snapshots.latest_offset.0;
-        self.max_snapshot_lag = self.max_snapshot_lag.max(snapshot_lag);
-        if snapshot_lag > 0 && self.oldest_snapshot_at.is_none_or(|time| snapshots.latest_at < time)
+        let (offset, chain) = (workload.position.next_input_offset, &snapshots.delta_chain);
+        let stored_offset =
+            chain.as_ref().map_or(snapshots.latest_offset, |chain| chain.get_restorable_offset());
+        self.max_snapshot_lag = self.max_snapshot_lag.max(offset.0 - stored_offset.0);
+        if offset > snapshots.latest_offset
+            && self.oldest_snapshot_at.is_none_or(|time| snapshots.latest_at < time)
         {
             self.oldest_snapshot_at = Some(snapshots.latest_at);
         }

@@ -137,9 +137,7 @@ impl Shard {
                     self.preloader.add_deployment(app, id);
                 }
             }
-            AgentMessage::DeltasEnabled if is_main => {
-                scope.port.are_deltas_enabled = scope.host.config.delta_interval_for_tests.is_some()
-            }
+            AgentMessage::DeltasEnabled if is_main => scope.port.are_deltas_enabled = true,
             AgentMessage::History { workload, result } => {
                 if let Some(request) = scope.fetcher.take_restore_request(connection, workload)
                     && let Some(slot) = slots.find_slot(workload)

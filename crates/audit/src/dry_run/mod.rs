@@ -1,7 +1,7 @@
 //! Tries a candidate module on every workload that it would govern, without deploying it.
 //!
 //! A loss can depend on a value that only one workload has, so every latest state is migrated and
-//! compared. Each workload also folds the inputs since its last snapshot on the candidate, because
+//! compared. Each workload also folds the inputs since its last snapshot or delta on the candidate, because
 //! they are read anyway. A sample folds more, and reports the outputs that differ.
 
 mod forecast;
@@ -193,10 +193,11 @@ async fn check_workload(
     }
     let end = history.range.end;
     let mut requested_start = InputOffset(end.0.saturating_sub(input_limit));
+    let stored_offset = info.snapshot_offset.max(info.delta_offset);
     if input_limit >= DEFAULT_INPUT_LIMIT {
-        requested_start = requested_start.min(info.snapshot_offset);
+        requested_start = requested_start.min(stored_offset);
     }
-    let available_start = if is_sampled { history.first_offset } else { info.snapshot_offset };
+    let available_start = if is_sampled { history.first_offset } else { stored_offset };
     history.range.start = requested_start.max(available_start);
 
     let mut report = DryRunReport::default();

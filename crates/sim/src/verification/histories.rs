@@ -192,33 +192,22 @@ impl Simulation {
             }
         };
         StateMonitor::observe_state(&mut instance, StateOrigin::Snapshot);
-        self.apply_stored_deltas(audit, &mut instance, offset.min(info.delta_offset))?;
-        StateMonitor::check_states().map(|()| Some(instance))
+        Ok(Some(instance))
     }
 
-    /// Advances `instance` toward `through`, as far as the stored deltas lead.
-    fn apply_stored_deltas(
-        &mut self,
-        Audit { workload, .. }: &Audit,
-        instance: &mut Workload,
-        through: InputOffset,
-    ) -> Result<(), Violation> {
-        let (mut deltas, mut offset) =
-            (DeltaBatch::default(), instance.get_position().next_input_offset);
-        let mut next_page = Some(offset);
-        while let Some(after) = next_page.filter(|after| *after < through)
+    /// Returns every stored delta that ends after `start`.
+    fn read_deltas(&mut self, audit: &Audit, start: InputOffset) -> Result<DeltaBatch, Violation> {
+        let (mut deltas, mut after, through) =
+            (DeltaBatch::default(), start, audit.info.delta_offset);
+        while after < through
             && let Some(ShardResponse::Deltas(page)) =
-                self.read_workload(*workload, WorkloadQuery::Deltas { after, through })?
+                self.read_workload(audit.workload, WorkloadQuery::Deltas { after, through })?
+            && let Some(last) = page.iter().flatten().last()
         {
-            next_page = deltas.extend_chain(&page, &mut offset);
+            after = last.end.next_input_offset;
+            deltas.0.extend_from_slice(&page.0);
         }
-        for delta in deltas.iter().flatten() {
-            if let Err(error) = instance.apply_delta(&delta) {
-                fail!(States, "a delta of workload {workload} does not apply: {error}");
-            }
-            StateMonitor::observe_state(instance, StateOrigin::Deltas);
-        }
-        Ok(())
+        Ok(deltas)
     }
 
     /// Replays to an offset inside the horizon as an auditor does. Returns false if data that it
@@ -240,6 +229,7 @@ impl Simulation {
         let Some(mut instance) = self.restore_instance(audit, offset)? else { return Ok(false) };
         instance.set_skips(&info.skips);
         let is_from_snapshot = instance.get_position().next_input_offset > InputOffset(0);
+        let deltas = self.read_deltas(audit, instance.get_position().next_input_offset)?;
         while let from = instance.get_position().next_input_offset
             && from < offset
         {
@@ -250,6 +240,7 @@ impl Simulation {
                 return Ok(false);
             };
             for input in batch.iter().flatten() {
+                check_deltas(&mut instance, &deltas)?;
                 for boundary in
                     info.boundaries.iter().filter(|boundary| boundary.input_offset == input.offset)
                 {
@@ -276,6 +267,22 @@ impl Simulation {
         self.history.restored_snapshot_count += u64::from(is_from_snapshot);
         Ok(true)
     }
+}
+
+/// Applies each of `deltas` whose range has the offset of `instance` to a copy of it.
+fn check_deltas(instance: &mut Workload, deltas: &DeltaBatch) -> Result<(), Violation> {
+    let offset = instance.get_position().next_input_offset;
+    for delta in deltas.iter().flatten().filter(|delta| delta.applies_at(offset)) {
+        let snapshot = instance.capture_snapshot().encode();
+        let mut copy =
+            Workload::restore_tracked(instance.get_program(), &snapshot.manifest, &snapshot.chunks)
+                .expect("the host has memory");
+        if let Err(error) = copy.apply_delta(&delta) {
+            fail!(States, "{delta:?} does not apply at offset {offset}: {error}");
+        }
+        StateMonitor::observe_state(&mut copy, StateOrigin::Deltas);
+    }
+    StateMonitor::check_states()
 }
 
 struct Audit {
