@@ -21,9 +21,9 @@ use tailfold_protocol::{
 use crate::{RaftNode, Timeouts, log::find_majority_value, node::Role, progress::Progress};
 
 /// The window of a follower that catches up holds what the group commits in this many ticks, within
-/// `CATCH_UP_WINDOW_RANGE` appends. That bounds the time and memory for a node that lags in all groups.
+/// `CATCH_UP_WINDOW_RANGE` bytes. That bounds the time and memory for a node that lags in all groups.
 const CATCH_UP_WINDOW_TICKS: u64 = 4;
-const CATCH_UP_WINDOW_RANGE: (usize, usize) = (8, 128);
+const CATCH_UP_WINDOW_RANGE: (u64, u64) = (512 << 10, 8 << 20);
 
 /// The replacement of the active memberships without a quorum of their ids.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
@@ -64,7 +64,7 @@ pub(crate) struct Leader {
     is_stalled: bool,
     /// What the group committed in the last tick.
     tick_bytes: u64,
-    catch_up_window: usize,
+    catch_up_window_bytes: u64,
     /// Whether the followers that were live at the last tick form a quorum with this leader.
     has_live_quorum: bool,
 }
@@ -123,7 +123,7 @@ impl RaftNode {
             post_membership_index: first_index,
             recovery: recovery.clone(),
             previous_tick_commit_index: self.get_commit_index(),
-            catch_up_window: CATCH_UP_WINDOW_RANGE.0,
+            catch_up_window_bytes: CATCH_UP_WINDOW_RANGE.0,
             has_live_quorum: true,
             ..Leader::default()
         });
@@ -273,9 +273,8 @@ impl RaftNode {
         let tick_bytes = self.log.count_committed_bytes_after(leader.previous_tick_commit_index);
         leader.followers.iter_mut().for_each(|follower| follower.tick(&self.log, timeouts));
         leader.tick_bytes = tick_bytes;
-        let append_count = (CATCH_UP_WINDOW_TICKS * tick_bytes / BULK_CHUNK_BYTES) as usize;
-        leader.catch_up_window =
-            append_count.clamp(CATCH_UP_WINDOW_RANGE.0, CATCH_UP_WINDOW_RANGE.1);
+        leader.catch_up_window_bytes = (CATCH_UP_WINDOW_TICKS * tick_bytes)
+            .clamp(CATCH_UP_WINDOW_RANGE.0, CATCH_UP_WINDOW_RANGE.1);
         let commit_index = self.log.get_commit_index();
         let previous_index =
             std::mem::replace(&mut leader.previous_tick_commit_index, commit_index);
@@ -285,7 +284,12 @@ impl RaftNode {
         if std::mem::replace(&mut leader.is_stalled, is_stalled) && !is_stalled {
             self.reconcile_followers();
         }
-        let has_live_quorum = self.find_quorum_value(true, |peer| peer.is_live(&self.log));
+        // A full link of this node delays all responses, and must not lift the limit of a catch-up.
+        let min_silent_ticks = self.list_followers().map(|follower| follower.silent_ticks).min();
+        let max_silent_ticks =
+            min_silent_ticks.unwrap_or(0).saturating_add(timeouts.activity_ticks);
+        let has_live_quorum =
+            self.find_quorum_value(true, |peer| peer.is_live(&self.log, max_silent_ticks));
         if let Role::Leader(leader) = &mut self.role {
             leader.has_live_quorum = has_live_quorum;
         }
@@ -305,9 +309,11 @@ impl RaftNode {
         let barrier_id = leader.read_barriers.back().map(|(barrier_id, _)| *barrier_id);
         let mut messages = Vec::new();
         for follower in &mut leader.followers {
-            while let Some(body) =
-                follower.take_append(&self.log, leader.catch_up_window, leader.has_live_quorum)
-            {
+            while let Some(body) = follower.take_append(
+                &self.log,
+                leader.catch_up_window_bytes,
+                leader.has_live_quorum,
+            ) {
                 messages.push((follower.replica, body));
             }
             if is_heartbeat_due {
@@ -338,7 +344,7 @@ impl RaftNode {
     pub fn send_bulk_entries(&mut self, mut acquire_chunk: impl FnMut() -> bool) {
         while let Role::Leader(leader) = &mut self.role
             && let Some(follower) = (leader.followers.iter_mut())
-                .filter(|peer| peer.needs_credit(&self.log, leader.catch_up_window))
+                .filter(|peer| peer.needs_credit(&self.log, leader.catch_up_window_bytes))
                 .max_by_key(|peer| peer.matched_index)
             && acquire_chunk()
         {

@@ -136,30 +136,32 @@ impl Progress {
     }
 
     /// Returns whether the follower receives entries as they are proposed.
-    pub fn is_live(&self, log: &Log) -> bool {
-        self.is_accepting() && !self.is_lagging(log)
+    pub fn is_live(&self, log: &Log, max_silent_ticks: u32) -> bool {
+        self.silent_ticks <= max_silent_ticks && !self.status.is_backlogged && !self.is_lagging(log)
     }
 
     pub fn is_catching_up(&self, log: &Log) -> bool {
-        self.is_accepting() && !self.is_probing && self.is_lagging(log)
-    }
-
-    fn is_accepting(&self) -> bool {
-        self.is_active && !self.status.is_backlogged
+        self.is_active && !self.status.is_backlogged && !self.is_probing && self.is_lagging(log)
     }
 
     /// Returns whether only a lack of credit delays the next append.
-    pub fn needs_credit(&self, log: &Log, catch_up_window: usize) -> bool {
-        self.is_catching_up(log) && self.credit_bytes <= 0 && self.has_room(log, catch_up_window)
+    pub fn needs_credit(&self, log: &Log, catch_up_window_bytes: u64) -> bool {
+        self.is_catching_up(log)
+            && self.credit_bytes <= 0
+            && self.has_room(log, catch_up_window_bytes)
     }
 
     pub fn add_credit(&mut self, size_bytes: u64) {
         self.credit_bytes += size_bytes as i64;
     }
 
-    fn has_room(&self, log: &Log, catch_up_window: usize) -> bool {
-        let is_behind = log.count_committed_bytes_after(self.matched_index) > CATCH_UP_LAG_BYTES;
-        self.inflight_indexes.len() < if is_behind { catch_up_window } else { MAX_INFLIGHT_APPENDS }
+    fn has_room(&self, log: &Log, catch_up_window_bytes: u64) -> bool {
+        if log.count_committed_bytes_after(self.matched_index) <= CATCH_UP_LAG_BYTES {
+            return self.inflight_indexes.len() < MAX_INFLIGHT_APPENDS;
+        }
+        let [unacknowledged_bytes, unsent_bytes] = [self.matched_index, self.sent_index]
+            .map(|index| log.get_tail().count_bytes_after(index));
+        self.is_probing || unacknowledged_bytes - unsent_bytes < catch_up_window_bytes
     }
 
     pub fn tick(&mut self, log: &Log, timeouts: &Timeouts) {
@@ -179,7 +181,7 @@ impl Progress {
     pub fn take_append(
         &mut self,
         log: &Log,
-        catch_up_window: usize,
+        catch_up_window_bytes: u64,
         has_live_quorum: bool,
     ) -> Option<RaftBody> {
         let tail = log.get_tail();
@@ -190,7 +192,7 @@ impl Progress {
         }
         let is_lagging = self.is_lagging(log);
         let is_bulk = is_lagging && has_live_quorum;
-        let has_room = self.has_room(log, catch_up_window)
+        let has_room = self.has_room(log, catch_up_window_bytes)
             && !(is_bulk && (self.is_probing || self.credit_bytes <= 0));
         if !has_room && !is_probe_due {
             return None;
@@ -202,7 +204,8 @@ impl Progress {
                 term_starts: tail.get_term_starts().to_vec(),
             });
         };
-        let max_bytes = if is_lagging { BULK_CHUNK_BYTES } else { MAX_APPEND_BYTES };
+        let max_bytes =
+            if is_lagging || self.is_probing { BULK_CHUNK_BYTES } else { MAX_APPEND_BYTES };
         let mut entries = match has_room {
             true => tail.read_entries_after(previous.index, max_bytes),
             false => Vec::new(),

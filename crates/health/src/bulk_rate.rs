@@ -21,6 +21,8 @@ use tailfold_protocol::{
 use crate::TICKS_PER_SECOND;
 
 const MIN_BYTES_PER_SECOND: f64 = (64 << 10) as f64;
+/// The full floors of two returning nodes can exceed the spare bandwidth, so they too start lower.
+const INITIAL_FLOOR_SHARE: f64 = 0.25;
 const INITIAL_BYTES_PER_SECOND: f64 = INITIAL_BULK_BYTES_PER_SECOND as f64;
 const DECREASE_FACTOR: f64 = 0.75;
 /// The increase in each tick grows by this share of the rate, up to `MAX_INCREASE`.
@@ -82,7 +84,7 @@ impl Default for RateController {
             peak_bytes_per_second: INITIAL_BYTES_PER_SECOND,
             demand_bytes_per_second: 0.0,
             increase: MAX_INCREASE,
-            floor_share: 1.0,
+            floor_share: INITIAL_FLOOR_SHARE,
             busy_tick_count: 0,
             remaining_full_ticks: 0,
             normal_delays: VecDeque::new(),
@@ -142,12 +144,13 @@ impl RateController {
             self.increase = MAX_INCREASE.min(self.increase + INCREASE_STEP);
             1.0 + self.increase
         };
-        let min_floor_share = (self.busy_tick_count + 1) as f64 / FULL_FLOOR_TICKS as f64;
-        self.floor_share = (self.floor_share * factor).max(min_floor_share).min(1.0);
         if is_in_use {
+            let min_floor_share = self.busy_tick_count as f64 / FULL_FLOOR_TICKS as f64;
+            self.floor_share = (self.floor_share * factor).max(min_floor_share).min(1.0);
             self.bytes_per_second = MIN_BYTES_PER_SECOND.max(self.bytes_per_second * factor);
         } else {
             // The spare bandwidth can be much lower when the next transfer starts.
+            self.floor_share += (INITIAL_FLOOR_SHARE - self.floor_share) * IDLE_DECAY;
             self.bytes_per_second +=
                 (INITIAL_BYTES_PER_SECOND - self.bytes_per_second) * IDLE_DECAY;
         }

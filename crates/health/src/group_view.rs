@@ -41,9 +41,22 @@ impl GroupView<'_> {
     }
 
     /// Returns whether the voters would depose `node` if it led.
+    ///
+    /// A node that is catching up measures its own backlog. Its vote is needed all the same, so it
+    /// counts only if most of the other observers agree.
     pub(crate) fn is_slow_for_majority(&self, raft: &RaftNode, node: NodeId) -> bool {
-        let voters = raft.list_voter_nodes();
-        voters.iter().filter(|voter| self.is_slow_for(node, **voter)).count() > voters.len() / 2
+        let mut voters = raft.list_voter_nodes();
+        let has_majority = |observers: &[NodeId]| {
+            let count = observers.iter().filter(|voter| self.is_slow_for(node, **voter)).count();
+            count > observers.len() / 2
+        };
+        has_majority(&voters) && {
+            voters.retain(|voter| {
+                *voter != node
+                    && self.peers.get_health(*voter).is_some_and(|health| !health.is_catching_up)
+            });
+            voters.is_empty() || has_majority(&voters)
+        }
     }
 
     /// Returns whether `node` responds, and could accept inputs.

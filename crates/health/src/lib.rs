@@ -12,6 +12,7 @@ mod leadership;
 mod led_shards;
 mod monitor;
 mod packet_loss;
+mod peer_delays;
 mod proposal_interval;
 mod round_trips;
 mod silence;
@@ -26,6 +27,7 @@ pub use self::{
     leadership::{LeaderCondition, LeadershipPolicy},
     led_shards::LedShards,
     monitor::Monitor,
+    peer_delays::PeerDelays,
     proposal_interval::{NodeInputRate, ProposalInterval},
     succession::{Succession, compute_timeouts},
 };

@@ -1,7 +1,8 @@
 //! Judges the peers of one lane, and the lane itself, by their measured delays.
 //!
 //! A lane's *network delay* is the median delay of its links. Each link is compared with that, and each
-//! peer's disk with the lane's own, so slowness that all nodes share is no evidence. A peer is *slow*
+//! peer's disk with the lane's own, so slowness that all nodes share is no evidence. Nor is a delay
+//! that the other peers have recently had on the lanes that they lead: see [`PeerDelays`]. A peer is *slow*
 //! once one of its delays has been much longer than the reference for a while.
 
 use std::{collections::BTreeMap, time::Duration};
@@ -13,7 +14,11 @@ use tailfold_protocol::{
     replication::{LinkProbe, NodeHealth, NodeMask},
 };
 
-use crate::{round_trips::RoundTrips, silence::SilenceDetector};
+use crate::{
+    PeerDelays,
+    round_trips::{RoundTrips, WINDOW_TICKS},
+    silence::SilenceDetector,
+};
 
 /// A longer silence is an outage, and says nothing about the round trips that follow it.
 const MIN_OUTAGE: Duration = Duration::from_secs(1);
@@ -39,6 +44,8 @@ struct PeerMonitor {
     degradation: Option<Degradation>,
     has_new_sample: bool,
     evidence: u32,
+    /// The consecutive ticks with heartbeats and without a suspicion of silence.
+    steady_tick_count: usize,
 }
 
 impl PeerMonitor {
@@ -47,10 +54,17 @@ impl PeerMonitor {
     }
 }
 
+fn find_lower_median(mut delays: Vec<Duration>) -> Duration {
+    delays.sort_unstable();
+    delays.get(delays.len().saturating_sub(1) / 2).copied().unwrap_or_default()
+}
+
 pub struct Monitor {
     policy: TimeoutPolicy,
     peers: BTreeMap<NodeId, PeerMonitor>,
     network_delay: Duration,
+    /// The median of the peers' recent delays on all lanes.
+    shared_delay: Duration,
     slow_peers: NodeMask,
     /// The highest recent receive rate of any link.
     peak_bytes_per_second: u64,
@@ -58,8 +72,8 @@ pub struct Monitor {
 
 impl Monitor {
     pub fn new(policy: TimeoutPolicy) -> Self {
-        let (peers, network_delay, slow_peers) = Default::default();
-        Self { policy, peers, network_delay, slow_peers, peak_bytes_per_second: 0 }
+        let (peers, network_delay, shared_delay, slow_peers) = Default::default();
+        Self { policy, peers, network_delay, shared_delay, slow_peers, peak_bytes_per_second: 0 }
     }
 
     /// `probe` is `None` for a frame that waited for a handshake.
@@ -79,6 +93,7 @@ impl Monitor {
             degradation: None,
             has_new_sample: false,
             evidence: 0,
+            steady_tick_count: 0,
         });
         if !peer.is_responding(now) {
             peer.round_trips = RoundTrips::default();
@@ -164,13 +179,14 @@ impl Monitor {
         for peer in self.peers.values_mut() {
             peer.silence.set_watched(now, std::mem::take(&mut peer.is_watch_requested));
             peer.has_new_sample = peer.round_trips.tick(now, peer.silence.is_watched());
+            let is_steady = peer.silence.is_watched() && !peer.silence.is_suspected();
+            peer.steady_tick_count = if is_steady { peer.steady_tick_count + 1 } else { 0 };
             let delay = peer.round_trips.get_delay().filter(|_| peer.is_responding(now));
             // The reference must not rise later than the delays that are compared with it.
             delays.extend(delay.map(|delay| delay.max(peer.round_trips.get_latest_sample())));
         }
-        delays.sort_unstable();
-        let median = delays.get(delays.len().saturating_sub(1) / 2).copied();
-        self.network_delay = queueing_delay.max(median.unwrap_or_default());
+        self.network_delay = queueing_delay.max(find_lower_median(delays));
+        let reference = self.network_delay.max(self.shared_delay);
         self.slow_peers = NodeMask::default();
         for (&node, peer) in &mut self.peers {
             let link_kind = match peer.round_trips.is_lossy() {
@@ -178,7 +194,7 @@ impl Monitor {
                 false => DegradationKind::RoundTrips,
             };
             let measurements = [
-                (link_kind, peer.round_trips.get_latest_sample(), self.network_delay),
+                (link_kind, peer.round_trips.get_latest_sample(), reference),
                 (DegradationKind::Writes, peer.write_latency, own_write_latency),
             ];
             let finding = (measurements.into_iter())
@@ -204,6 +220,17 @@ impl Monitor {
                 self.slow_peers.insert(node);
             }
         }
+    }
+
+    /// Shares this lane's delays with the node's other lanes. Call after [`Self::tick`].
+    pub fn exchange_delays(&mut self, now: MonotonicTime, shared: &PeerDelays) {
+        let peers = self.peers.iter().filter(|(_, peer)| peer.is_responding(now));
+        let delays = peers.map(|(node, peer)| {
+            // A peer's outage says nothing about its delays afterward.
+            let is_steady = peer.steady_tick_count >= WINDOW_TICKS;
+            (*node, if is_steady { peer.round_trips.get_frequent_delay() } else { Duration::ZERO })
+        });
+        self.shared_delay = find_lower_median(shared.exchange_delays(now, delays));
     }
 
     /// Returns whether a link is slow, so that the others need current samples for the comparison.
@@ -251,6 +278,16 @@ mod tests {
 
     /// The link to the other follower has a round trip of 1 ms.
     fn is_leader_slow(inputs_per_second: u64, round_trip_ms: u64) -> bool {
+        is_leader_slow_beside(inputs_per_second, round_trip_ms, Duration::ZERO)
+    }
+
+    /// On the lane that it leads, that follower has `other_lane_delay`.
+    fn is_leader_slow_beside(
+        inputs_per_second: u64,
+        round_trip_ms: u64,
+        other_lane_delay: Duration,
+    ) -> bool {
+        let shared = PeerDelays::default();
         let [follower, leader] = [0, 1].map(|index| NodeId::new(Role::Log, index));
         let mut monitor = Monitor::new(TimeoutPolicy::from_fixed_timeout(MIN_OUTAGE));
         let (mut load, mut now) = (ProposalInterval::default(), MonotonicTime(0));
@@ -264,7 +301,10 @@ mod tests {
             now = now + TICK.max(Duration::from_millis(round_trip_ms));
             load.record_applied_inputs(inputs_per_second / TICKS_PER_SECOND);
             load.tick(Duration::ZERO..=Duration::MAX);
+            monitor.watch_peer(leader);
             monitor.tick(now, Duration::ZERO, load.estimate_queueing_delay());
+            shared.exchange_delays(now, [(follower, other_lane_delay)].into_iter());
+            monitor.exchange_delays(now, &shared);
         }
         monitor.get_slow_peers().contains(leader)
     }
@@ -274,5 +314,11 @@ mod tests {
         assert!(is_leader_slow(60_000, 40));
         assert!(!is_leader_slow(300_000, 40));
         assert!(is_leader_slow(300_000, 120));
+    }
+
+    #[test]
+    fn a_leader_is_not_slow_if_its_successor_is_about_as_slow_where_it_leads() {
+        assert!(!is_leader_slow_beside(0, 40, Duration::from_millis(15)));
+        assert!(is_leader_slow_beside(0, 40, Duration::from_millis(2)));
     }
 }

@@ -22,9 +22,12 @@ impl PacketLoss {
         // The counts restart with each connection.
         let previous = std::mem::replace(&mut self.counts, counts);
         let sent_count = counts.sent_count.saturating_sub(previous.sent_count);
-        let lost_count = counts.retransmitted_count.saturating_sub(previous.retransmitted_count);
-        let score =
-            self.score.saturating_add(lost_count.saturating_mul(SEGMENTS_PER_TOLERATED_LOSS));
+        // A retransmission is taken back once the peer has reported it as a duplicate.
+        let lost_count =
+            counts.retransmitted_count.wrapping_sub(previous.retransmitted_count) as i32;
+        let score = self
+            .score
+            .saturating_add_signed(lost_count.saturating_mul(SEGMENTS_PER_TOLERATED_LOSS as i32));
         let max_score = self.score + MAX_LOSSES_PER_TICK * SEGMENTS_PER_TOLERATED_LOSS;
         self.score = score.saturating_sub(sent_count.max(1)).min(max_score).min(2 * LOSSY_SCORE);
     }
@@ -39,11 +42,12 @@ mod tests {
     use super::*;
 
     /// Sends 20 segments in each tick, and returns the first tick at which the link is lossy.
-    fn find_lossy_tick(count_losses: impl Fn(u32) -> u32) -> Option<u32> {
+    fn find_lossy_tick(count_losses: impl Fn(u32) -> i32) -> Option<u32> {
         let (mut loss, mut counts) = (PacketLoss::default(), SegmentCounts::default());
         (0..1000).find(|tick| {
             counts.sent_count += 20;
-            counts.retransmitted_count += count_losses(*tick);
+            counts.retransmitted_count =
+                counts.retransmitted_count.strict_add_signed(count_losses(*tick));
             loss.tick(counts);
             loss.is_lossy()
         })
@@ -52,7 +56,12 @@ mod tests {
     #[test]
     fn detects_five_percent_and_tolerates_one_percent_or_a_burst() {
         assert_eq!(find_lossy_tick(|_| 1), Some(7));
-        assert_eq!(find_lossy_tick(|tick| u32::from(tick % 5 == 0)), None);
+        assert_eq!(find_lossy_tick(|tick| i32::from(tick % 5 == 0)), None);
         assert_eq!(find_lossy_tick(|tick| if tick % 100 == 0 { 20 } else { 0 }), None);
+    }
+
+    #[test]
+    fn ignores_retransmissions_that_a_later_tick_reports_as_duplicates() {
+        assert_eq!(find_lossy_tick(|tick| if tick % 2 == 0 { 2 } else { -2 }), None);
     }
 }

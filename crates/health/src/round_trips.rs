@@ -9,7 +9,7 @@ use tailfold_protocol::{MonotonicTime, replication::LinkProbe};
 
 use crate::{MeanDelay, TICK, packet_loss::PacketLoss};
 
-const WINDOW_TICKS: usize = 32;
+pub(crate) const WINDOW_TICKS: usize = 32;
 /// A link's delay is the median of the window, or half of the round trip that this many ticks have
 /// reached. One short pause does not raise it, and a severe slowdown soon does.
 const SIGNIFICANT_TICKS: usize = 5;
@@ -32,6 +32,8 @@ pub(crate) struct RoundTrips {
     window: [Duration; WINDOW_TICKS],
     sampled_tick_count: usize,
     delay: Option<Duration>,
+    /// The third quartile of the window.
+    frequent_delay: Duration,
 }
 
 impl RoundTrips {
@@ -84,6 +86,7 @@ impl RoundTrips {
         let mut window = self.window;
         let rank = SIGNIFICANT_TICKS.min(self.sampled_tick_count);
         window.sort_unstable();
+        self.frequent_delay = window[WINDOW_TICKS * 3 / 4];
         self.delay = Some(window[WINDOW_TICKS / 2].max(window[WINDOW_TICKS - rank] / 2));
         true
     }
@@ -94,6 +97,11 @@ impl RoundTrips {
 
     pub fn get_mean_sample(&self) -> Option<Duration> {
         self.mean_sample
+    }
+
+    /// Returns the delay that a quarter of the recent ticks have reached.
+    pub fn get_frequent_delay(&self) -> Duration {
+        self.frequent_delay
     }
 
     pub fn get_delay(&self) -> Option<Duration> {

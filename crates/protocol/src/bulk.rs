@@ -17,9 +17,9 @@ use std::{
 use crate::MonotonicTime;
 
 /// The most that a user should send for one grant. A live frame can wait behind one chunk.
-pub const BULK_CHUNK_BYTES: u64 = 64 << 10;
+pub const BULK_CHUNK_BYTES: u64 = 16 << 10;
 /// The rate of a limiter that has been idle.
-pub const INITIAL_BULK_BYTES_PER_SECOND: u64 = 2 << 20;
+pub const INITIAL_BULK_BYTES_PER_SECOND: u64 = 1 << 20;
 /// The least rate of a repair in percent of the write rate that it must overtake, so that it ends.
 pub const FLOOR_PERCENT: u64 = 110;
 /// Unused time is kept for this long, so that a late poll loses no bandwidth.

@@ -22,7 +22,8 @@ fn read_tcp_info(descriptor: RawFd) -> Option<libc::tcp_info> {
 pub(crate) fn read_segment_counts(socket: &OwnedFd) -> Option<SegmentCounts> {
     read_tcp_info(socket.as_raw_fd()).map(|info| SegmentCounts {
         sent_count: info.tcpi_data_segs_out,
-        retransmitted_count: info.tcpi_total_retrans,
+        // A late acknowledgement causes a retransmission too, which the peer reports as a duplicate.
+        retransmitted_count: info.tcpi_total_retrans.saturating_sub(info.tcpi_dsack_dups),
     })
 }
 

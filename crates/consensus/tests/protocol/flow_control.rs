@@ -42,12 +42,12 @@ fn a_follower_that_the_quorum_does_not_need_receives_only_the_granted_chunks() {
     (0..20).for_each(|_| commit_entry(&mut group, &[0, 1, 2]));
     assert_eq!(get_last_index(&group, 2), start_index);
     assert!((100_000..101_000).contains(&group.get_raft(0).count_lag_growth_bytes()));
-    let mut chunks = 0..100;
+    let mut chunks = 0..400;
     while !chunks.is_empty() {
         group.update_raft(0, |raft| raft.send_bulk_entries(|| chunks.next().is_some()));
         group.deliver_all(&[0, 1, 2]);
     }
-    // 100 chunks of 64 KiB start 66 entries of 100 KB.
+    // 400 chunks of 16 KiB start 66 entries of 100 KB.
     assert_eq!(get_last_index(&group, 2), start_index + 66);
 }
 

@@ -23,6 +23,7 @@ impl BulkTraffic {
     /// Reports the lane's measurements. The metadata lane also sets the node's rates.
     pub fn tick(&mut self, lane: &mut LaneState, replicas: &BTreeMap<GroupId, Replica>) {
         let (node, now) = (&lane.info.node, lane.info.now.monotonic);
+        lane.peers.monitor.exchange_delays(now, &node.peer_delays);
         let mut controller = node.bulk_controller.lock();
         for (peer, round_trip) in lane.peers.monitor.list_round_trips() {
             controller.record_round_trip(peer, round_trip);

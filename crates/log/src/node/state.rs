@@ -41,6 +41,7 @@ pub struct NodeState {
     pub input_rate: tailfold_health::NodeInputRate,
     /// The size of the entries before their checkpoints that all replicas keep in memory.
     pub log_tail_bytes: AtomicU64,
+    pub peer_delays: tailfold_health::PeerDelays,
     pub led_shards: tailfold_health::LedShards,
     /// Each lane locks it once in a tick.
     pub bulk_controller: Mutex<tailfold_health::BulkController>,
@@ -81,6 +82,7 @@ impl NodeState {
             clock_samples: SharedClockSamples::default(),
             input_rate: Default::default(),
             log_tail_bytes: AtomicU64::new(0),
+            peer_delays: Default::default(),
             led_shards: Default::default(),
             bulk_controller: Mutex::default(),
             is_awaiting_cluster: AtomicBool::new(false),

@@ -1,5 +1,8 @@
 //! A follower that is behind its leader's log fetches a checkpoint.
 
+mod bulk_traffic;
+mod open_load;
+
 use super::*;
 
 #[test]
