@@ -10,7 +10,10 @@
 //! - The rate is positive, so every ticket is granted.
 
 use std::{
-    sync::{Mutex, MutexGuard},
+    sync::{
+        Mutex, MutexGuard,
+        atomic::{AtomicU64, Ordering},
+    },
     time::Duration,
 };
 
@@ -32,6 +35,19 @@ const MAX_POLL_INTERVAL: Duration = Duration::from_millis(50);
 pub struct BulkBudget {
     pub network: BulkLimiter,
     pub disk: BulkLimiter,
+    write_bytes_per_second: AtomicU64,
+}
+
+impl BulkBudget {
+    /// Replaces one lane's part of [`Self::get_write_rate`].
+    pub fn replace_write_rate(&self, previous_rate: u64, rate: u64) {
+        self.write_bytes_per_second.fetch_add(rate.wrapping_sub(previous_rate), Ordering::Relaxed);
+    }
+
+    /// Returns the size of the entries that all replicas of the node apply in a second.
+    pub fn get_write_rate(&self) -> u64 {
+        self.write_bytes_per_second.load(Ordering::Relaxed)
+    }
 }
 
 /// What the users of a limiter have asked for since the last [`BulkLimiter::take_demand`].

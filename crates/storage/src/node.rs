@@ -35,6 +35,7 @@ pub struct Storage {
     pub(crate) key_filter_quota: Arc<Quota>,
     pub(crate) archive_job_quota: Arc<Quota>,
     pub(crate) bulk_budget: Arc<BulkBudget>,
+    pub(crate) job_clock: Option<Arc<dyn crate::JobClock>>,
 }
 
 impl Storage {
@@ -54,6 +55,7 @@ impl Storage {
             key_filter_quota: Quota::new(config.key_filter_size_bytes),
             archive_job_quota: Quota::new(MAX_ARCHIVE_JOB_COUNT),
             bulk_budget: Arc::default(),
+            job_clock: None,
             config: Arc::new(config),
         }
     }

@@ -17,6 +17,8 @@ pub(super) struct BulkTraffic {
     ticket: BulkTicket,
     /// This lane's part of the node's count.
     led_shard_count: u32,
+    /// This lane's part of the node's write rate.
+    write_bytes_per_second: u64,
 }
 
 impl BulkTraffic {
@@ -24,6 +26,9 @@ impl BulkTraffic {
     pub fn tick(&mut self, lane: &mut LaneState, replicas: &BTreeMap<GroupId, Replica>) {
         let (node, now) = (&lane.info.node, lane.info.now.monotonic);
         lane.peers.monitor.exchange_delays(now, &node.peer_delays);
+        let write_rate = replicas.values().map(Replica::get_write_bytes_per_second).sum();
+        let previous_rate = std::mem::replace(&mut self.write_bytes_per_second, write_rate);
+        node.storage.get_bulk_budget().replace_write_rate(previous_rate, write_rate);
         let mut controller = node.bulk_controller.lock();
         for (peer, round_trip) in lane.peers.monitor.list_round_trips() {
             controller.record_round_trip(peer, round_trip);

@@ -1,19 +1,24 @@
 //! Runs a log node on real disks and sockets.
 
-#![expect(clippy::disallowed_methods, reason = "it draws the state machines' seed")]
+#![expect(
+    clippy::disallowed_methods,
+    reason = "it draws the state machines' seed, and gives jobs their clock"
+)]
 
 use std::{sync::Arc, time::Duration};
 
 use tailfold_backup::{NodeArchives, Registration, list_backed_up_groups};
 use tailfold_flow_control::Isolation;
-use tailfold_protocol::{GroupId, Role, machine::StateMachine, memory::MemoryBudget};
+use tailfold_protocol::{
+    GroupId, MonotonicTime, Role, machine::StateMachine, memory::MemoryBudget,
+};
 use tailfold_storage::{
-    ObjectStores, Storage, StoreConfig,
+    JobClock, ObjectStores, Storage, StoreConfig,
     fs::{OsFileSystem, open_data_file_system},
     wal::WalConfig,
 };
 use tailfold_transport::{
-    Endpoint, EventLoop, JobPools, LoopHandle, NodeConfig, TransportError,
+    Clock, Endpoint, EventLoop, JobPools, LoopHandle, NodeConfig, TransportError,
     files::create_private_directory, read_private_memory_bytes, run_loop_group, stop_on_signal,
 };
 
@@ -34,6 +39,15 @@ const KEY_FILTER_MEMORY_PERCENT: usize = 25;
 const CONNECTION_MEMORY_PERCENT: usize = 20;
 /// Lets a trim start after another program has taken the last byte of the disk.
 const TRIM_RESERVE_BYTES: u64 = 32 << 20;
+
+struct SystemJobClock;
+
+impl JobClock for SystemJobClock {
+    fn sleep_until(&self, time: MonotonicTime) -> MonotonicTime {
+        std::thread::sleep(time.duration_since(Clock::read_monotonic_time()));
+        Clock::read_monotonic_time()
+    }
+}
 
 /// Prepares the data directory of one of a new cluster's initial log nodes.
 pub fn prepare_data_directory(config: &NodeConfig) -> Result<(), NodeError> {
@@ -67,7 +81,9 @@ fn create_storage(
     };
     let (storage, registration) = archives.create_storage(store_config, open_data_file_system())?;
     Ok((
-        storage.with_space_reserve(config.data_dir.join("trim-reserve"), TRIM_RESERVE_BYTES),
+        storage
+            .with_job_clock(Arc::new(SystemJobClock))
+            .with_space_reserve(config.data_dir.join("trim-reserve"), TRIM_RESERVE_BYTES),
         registration,
     ))
 }

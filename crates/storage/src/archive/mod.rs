@@ -35,6 +35,7 @@ use crate::{
     file::{
         BlockHandle, Directory, FileKind, FileVerifier, FileWriter, PIECE_SIZE_BYTES, ReadWindow,
     },
+    job_pacing::JobPacing,
     manifest::{ExpiredObject, Manifest},
     record::{Bound, Stream, Tails, get_tail},
     record_sources::RecordSources,
@@ -209,8 +210,13 @@ pub(crate) fn archive_segment(
         if verifier.verify_object()? {
             return Ok(());
         }
-        let mut pieces =
-            FileVerifier::read_pieces(file).map(|piece| piece.map_err(io::Error::other));
+        let mut pacing = JobPacing::new(&file.get_directory().storage);
+        let mut pieces = FileVerifier::read_pieces(file).map(|piece| {
+            let piece = piece.map_err(io::Error::other)?;
+            pacing.wait_for_disk(piece.len() as u64);
+            pacing.wait_for_network(piece.len() as u64);
+            Ok(piece)
+        });
         archive.put_object(&name, &mut pieces)?;
         let is_intact = verifier.verify_object()?;
         is_intact

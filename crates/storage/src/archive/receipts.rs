@@ -12,7 +12,7 @@ use bytes::Bytes;
 use xxhash_rust::xxh3::{Xxh3, xxh3_128};
 
 use super::{Archive, OBJECT_PIECE_BYTES, skip_missing};
-use crate::segment::Segment;
+use crate::{job_pacing::JobPacing, segment::Segment};
 
 type Receipt = [u8; 16];
 
@@ -76,8 +76,10 @@ impl<'a> ObjectVerifier<'a> {
 
     fn compare_content(&self) -> io::Result<bool> {
         let (file, mut hasher) = (&self.segment.file, Xxh3::new());
+        let mut pacing = JobPacing::new(&file.get_directory().storage);
         for start in (0..file.size_bytes).step_by(OBJECT_PIECE_BYTES as usize) {
             let end = file.size_bytes.min(start + OBJECT_PIECE_BYTES);
+            pacing.wait_for_network(end - start);
             match skip_missing(self.archive.read_range(&self.name, start..end))? {
                 Some(bytes) if bytes.len() as u64 == end - start => hasher.update(&bytes),
                 _ => return Ok(false),

@@ -1,7 +1,10 @@
-//! A transfer continues where an interrupted one ended.
+//! Interrupted transfers between replicas, and the rate of transfers to the archive.
+
+use std::sync::atomic::{AtomicU64, Ordering};
 
 use rand::{SeedableRng, rngs::SmallRng};
-use tailfold_storage::ImportStep;
+use tailfold_protocol::MonotonicTime;
+use tailfold_storage::{ImportStep, JobClock};
 
 use super::*;
 use crate::replica::transfer_pieces;
@@ -125,4 +128,34 @@ fn a_second_transfer_waits_for_the_writes_of_the_first() {
     assert!(begin_import().is_err());
     drop(import);
     assert!(begin_import().is_ok());
+}
+
+/// A clock that only sleeping advances.
+#[derive(Default)]
+struct ManualClock(AtomicU64);
+
+impl JobClock for ManualClock {
+    fn sleep_until(&self, time: MonotonicTime) -> MonotonicTime {
+        MonotonicTime(self.0.fetch_max(time.0, Ordering::Relaxed).max(time.0))
+    }
+}
+
+#[test]
+fn archiving_waits_for_the_bulk_budget_unless_the_writes_need_more() {
+    let measure_wait_us = |write_rate| {
+        let (archive, clock) = (Arc::new(MemoryArchive::default()), Arc::<ManualClock>::default());
+        let job_clock = clock.clone();
+        let replica = Replica::with_storage(move |disk| {
+            let storage = Storage::new(create_config(), disk).with_archive(archive.clone());
+            storage.get_bulk_budget().network.set_rate(MonotonicTime(0), 1000, 1.0);
+            storage.get_bulk_budget().replace_write_rate(0, write_rate);
+            storage.with_job_clock(job_clock.clone())
+        });
+        let (_, replica) = create_history(LONG_HORIZON, 1000, replica);
+        (clock.0.load(Ordering::Relaxed), replica.list_files("stub").len() as u64)
+    };
+    let [(limited_us, stub_count), (floor_us, _)] = [0, 100_000].map(measure_wait_us);
+    // Each segment has at least 4 KiB, which are uploaded and read back.
+    assert!(stub_count > 0 && limited_us > stub_count * 8_000_000, "limited_us={limited_us}");
+    assert!(floor_us < limited_us / 50, "floor_us={floor_us}, limited_us={limited_us}");
 }
