@@ -126,7 +126,7 @@ impl Simulation {
         while self.draw_event("repeated restores", 0.25) {
             self.repeat_restore()?;
         }
-        self.start_restored_service()
+        self.start_restored_service(true)
     }
 
     /// Destroys the new cluster at about the time of its first backup, and restores from the same URL.
@@ -228,7 +228,7 @@ impl Simulation {
         Ok(())
     }
 
-    fn start_restored_service(&mut self) -> Result<(), Violation> {
+    fn start_restored_service(&mut self, may_delete_source: bool) -> Result<(), Violation> {
         let map = self.world.config.initial_map.clone();
         let agents = map.list_nodes(Role::Agent).map(|(node, _)| node);
         self.world.start_process(OBSERVER)?;
@@ -240,7 +240,7 @@ impl Simulation {
         }
         // This node has not copied its files when the operator deletes the source.
         let mut absent_node = None;
-        if self.draw_event("early deletions of the source", 0.3) {
+        if may_delete_source && self.draw_event("early deletions of the source", 0.3) {
             self.get_bucket().lock_faults().failing_source_reads = 0..u64::MAX;
             self.require_convergence()?;
             let node = self.world.scheduler.draw_item(&self.world.list_nodes(Role::Log));

@@ -460,7 +460,8 @@ fn nodes_that_are_reinstalled_during_an_outage_do_not_replace_the_backup() {
             let point = simulation.check_restore(&bucket, restore).unwrap();
             simulation.create_restored_cluster(point).unwrap();
             simulation.get_bucket().lock_faults().blocks_copies = false;
-            simulation.start_restored_service().unwrap();
+            // Without their source, the reinstalled nodes would create no replica.
+            simulation.start_restored_service(false).unwrap();
         }
         let bucket = Bucket::new(simulation.reinstall_log_nodes(true), 0);
         let expected_time = prepare_restore(&bucket, None).unwrap().config.time;
@@ -652,6 +653,6 @@ fn nodes_that_cannot_read_the_backup_at_their_first_start_restore_it_at_their_ne
         simulation.start_node(node).unwrap();
         simulation.run_for(Duration::from_secs(4)).unwrap();
     }
-    simulation.start_restored_service().unwrap();
+    simulation.start_restored_service(true).unwrap();
     simulation.verify_histories().unwrap();
 }
