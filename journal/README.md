@@ -36,6 +36,9 @@ The figures are those of their time. `bugs/` has one file for each investigated 
 - [Fixed and adaptive timeouts](adaptive-timeouts.md)
 - [Health from progress](health-from-progress.md)
 - [Catch-up, and what a log node keeps in memory](catch-up.md)
+- [One budget for bulk traffic](bulk-traffic.md)
+- [Copies that keep their progress](resumable-copies.md)
+- [Slowness that the successors share](shared-slowness.md)
 - [New ids, recoveries and stop tokens](restart-rule.md)
 - [The restart rule of release 0.1](restart-rule-0.1.md)
 - [Detecting a rewound history](rewinds.md)

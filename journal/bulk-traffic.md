@@ -30,6 +30,22 @@ traffic half fills. Two log nodes and two of six agents are frozen for 20 s. Eac
 - **Equal turns for all groups** were dropped before they were measured alone. They make every group finish at the end. One at a
   time, the first shards move to the returned nodes after 4 s, and those nodes' idle links then carry a part of the load.
 
+## What the simulator added
+
+Its links are first-in, first-out queues of 4 MB/s, on which one burst delays every connection of a node. The zone's return had a
+p99 of 6 to 9 s there, with the design of the last row.
+
+- **The full floor at the start** overloaded the busiest leader for 0.3 s. Its queue of 190 ms took a second to drain, and its followers
+  deposed it. A floor now starts at a quarter, and the rate at 1 MiB/s instead of 2.
+- **The exemption for a needed follower** still applied when a queue delayed all responses by 200 ms, because every follower then
+  counted as silent. After each election it sent 10 to 29 MB/s into links of 12 MB/s in total. Silence is now relative to the most
+  responsive follower.
+- Chunks of 16 KiB instead of 64 KiB were not measured alone. A chunk of 64 KiB occupies such a link for 16 ms.
+
+With these and 25 shards, four seeds had a p99 of 86 to 131 ms against 29 to 43 ms before the fault, at a link utilization of 0.76 to
+0.80. With 10 shards the catch-up took over a minute: a node whose own shards had caught up first had no bandwidth left for the one
+that it could have handed over. Serving the substituted leaderships first, across lanes, should fix that.
+
 ## Choices
 
 | Question | Choice | Reason |
@@ -39,3 +55,13 @@ traffic half fills. Two log nodes and two of six agents are frozen for 20 s. Eac
 | What is bulk | An entry that committed before it was sent | The earlier threshold, 1 MiB of lag, let 24 groups each send a burst of 50 ms |
 | `transfer_bytes_per_second` | No default, but still accepted | Existing configurations keep working, and a shared link can need a cap |
 | `scrub_bytes_per_second` | Kept as an upper limit | A scrub never ends, and its requests to the archive cost money |
+
+## What remains
+
+- **Agents' restores are outside the budget.** They are the difference between the last two rows: 0.75 s after the frozen agents
+  resumed, the leaders' links were full for 2.7 s while the budget was near zero.
+- **A burst of live traffic** on a slow link still delays other applications. A window for each link would not help, because their
+  inputs wait behind the burst in the same shard's log. The leader must admit less: a window of uncommitted bytes for the whole node,
+  sized by what committed in the last 250 ms, which small commands bypass. It was not built.
+- Merges and the backup's uploads are outside the budget. An archived part of 8 MiB travels at full speed.
+- A receiver paces the pieces that it requests, but only a window limits the entries that a leader sends to it.
