@@ -50,6 +50,7 @@ The figures are those of their time. `bugs/` has one file for each investigated 
 - [The protocol between a shard's leader and its agents](agent-protocol.md)
 - [How many agents own an application's workloads](active-agents.md)
 - [Takeover policy, and what the stall measurements found](takeover-policy.md)
+- [Showing the load](load-report.md)
 - [The agent's time per input](agent-prefetch.md)
 - [Isolation in an agent](agent-isolation.md)
 - [The chain hash](chain-hash.md)

@@ -18,6 +18,18 @@ from conftest import wait_until
 from tailfold import BatchError, Client, Receipt, Record, TailfoldError
 
 
+def test_reports_the_load(client: Client, app: str) -> None:
+    def has_load() -> bool:
+        client.append(app, "4711", b"a")
+        (application,) = client.get_load(app)["applications"]
+        return application["name"] == app and application["inputs_per_s"] > 0
+
+    wait_until(has_load)
+    assert client.get_load()["headroom"]["capacity_cores"] > 0
+    with pytest.raises(TailfoldError, match="missing"):
+        client.get_load("missing")
+
+
 @pytest.mark.parametrize("key", ["4711", 'a/b ?#%"\\ü\n'])
 def test_appends_reads_and_queries(client: Client, app: str, key: str) -> None:
     payloads = [b"\x00\xff\n", b"", bytes(1 << 20)]

@@ -33,6 +33,22 @@ test("plots the rate and the latency of live traffic", async () => {
   await page.locator("#output_count").getByText(inputCount.toLocaleString("en-US"), { exact: true }).waitFor();
 });
 
+test("shows the load, and the time of the busiest workload", async () => {
+  await page.getByRole("link", { name: "Load" }).click();
+  const link = page.locator("#load").getByRole("link", { name: "busy" });
+  let inputCount = 0;
+  await waitUntil("the workload is listed", async () => {
+    inputCount += (await appendPayments("busy", createFees(inputCount, 1000))).length;
+    return link.isVisible();
+  });
+  assert.match(await page.locator("#load").innerText(), /Loss of a zone\s+(not )?tolerated[^]*ledger\s+[1-9][^]*agent-3/);
+  await checkLayout("load");
+  await page.goto(`${cluster.url}/#workload?app=ledger&key=busy`);
+  await waitForText("Time of an input", "#workload");
+  await page.getByRole("link", { name: "Cluster" }).click();
+  await waitForText("Healthy.");
+});
+
 test("shows the age of the data while the gateway is frozen", async () => {
   signalNodes("gateway", 0, 1, "SIGSTOP");
   try {

@@ -9,6 +9,8 @@ import { pollPage } from "./polling.js";
 const STATE_TONES = { up: ".healthy", no_lease: ".warning", draining: ".warning", degraded: ".warning", unreachable: ".failure", unknown: "" };
 /** The plots have a gap between reports that are further apart. */
 const MAX_SAMPLE_INTERVAL_MS = 5000;
+/** Every input waits briefly, so a shorter wait is not lag. */
+const MIN_LAG_MS = 1000;
 const page = document.getElementById("cluster");
 let previousReport = null;
 let samples = [];
@@ -19,7 +21,7 @@ export async function fetchStatus(signal) {
     return await (await fetchResponse(signal, "/v1/status")).json();
   } catch (error) {
     if (error.code !== "permission_denied") throw error;
-    document.getElementById("cluster-link").hidden = true;
+    for (const id of ["cluster-link", "load-link"]) document.getElementById(id).hidden = true;
     if (!page.hidden) location.replace("#audit");
     return null;
   }
@@ -84,12 +86,13 @@ function showReport(report) {
   drawPlot(document.getElementById("rate-plot"), samples, { inputs: "Inputs/s", outputs: "Outputs/s" }, formatCount);
   drawPlot(document.getElementById("latency-plot"), samples, { p50: "p50", p99: "p99" }, formatMilliseconds);
 
-  // Sorted by name, because an order by lag would move the rows at each refresh.
-  const workloads = [...report.lagging_workloads, ...report.paused_workloads]
-    .sort((left, right) => left.app.localeCompare(right.app) || left.key.localeCompare(right.key, "en", { numeric: true }));
+  // Similar waits are in the order of their names, so that the rows rarely move.
+  const rankWait = (workload) => Math.floor(Math.log2(1 + workload.wait_ms));
+  const workloads = [...report.lagging_workloads.filter((workload) => workload.wait_ms >= MIN_LAG_MS), ...report.paused_workloads]
+    .sort((left, right) => rankWait(right) - rankWait(left) || left.app.localeCompare(right.app) || left.key.localeCompare(right.key, "en", { numeric: true }));
   const waitingCount = report.totals.waiting_input_count;
   const note = silentShardCount > 0 ? `Unknown for the ${silentShardCount} of ${report.shards.length} shards that do not answer.`
-    : workloads.length === 0 && (waitingCount === 0 ? "No input is waiting." : `${formatCount(waitingCount)} inputs are waiting.`);
+    : workloads.length === 0 && (waitingCount === 0 ? "No input is waiting." : `${formatCount(waitingCount)} inputs are waiting, none for over a second.`);
   replaceContent("lagging",
     workloads.length > 0 && createTable([
       ["Application", (workload) => workload.app],
@@ -98,7 +101,7 @@ function showReport(report) {
       ["Oldest input", (workload) => (workload.pause ? "paused" : formatMilliseconds(workload.wait_ms)), true],
       ["Without progress", (workload) => (workload.pause ? "paused" : formatMilliseconds(workload.stall_ms)), true],
       ["Owner", (workload) => workload.owner ?? "none"],
-      ["Cause", (workload) => workload.problems[0]?.cause ?? "in progress"],
+      ["Cause", (workload) => workload.problems[0]?.cause ?? workload.cost?.advice?.cause ?? "in progress"],
     ], workloads),
     workloads.length > 0 && createNote("A selection: the workloads with the oldest waiting inputs, and some paused ones. ",
       `In all, ${formatCount(waitingCount)} inputs are waiting.`),

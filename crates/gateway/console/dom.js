@@ -32,6 +32,12 @@ export function createCard(title, ...children) {
   return createElement("div.card", {}, createElement("h2", {}, title), children);
 }
 
+/** `tiles` maps each label to its value. */
+export function createTiles(tiles) {
+  return createElement("div.tiles", {}, Object.entries(tiles).map(([label, value]) =>
+    createElement("div.card", {}, createElement("span.muted", {}, label), createElement("strong", {}, value))));
+}
+
 export function createProblem({ cause, action }) {
   return createElement("p.notice.failure", {}, createElement("strong", {}, cause), createElement("br"), action);
 }

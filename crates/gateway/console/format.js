@@ -13,6 +13,16 @@ export function formatMilliseconds(milliseconds) {
   return `${value.toLocaleString("en-US", { maximumSignificantDigits: 3 })} ${unit}`;
 }
 
+export function formatMicroseconds(microseconds) {
+  return microseconds < 1000 ? `${Math.round(microseconds)} µs` : formatMilliseconds(microseconds / 1000);
+}
+
+export function formatBytes(bytes) {
+  if (bytes == null) return "–";
+  const exponent = Math.min(4, Math.floor(Math.log2(Math.max(1, bytes)) / 10));
+  return `${(bytes / 1024 ** exponent).toLocaleString("en-US", { maximumSignificantDigits: 3 })} ${["B", "KiB", "MiB", "GiB", "TiB"][exponent]}`;
+}
+
 /** Throws if `timeZone` is unknown. */
 export function getTimeFormat(timeZone) {
   const fields = Object.fromEntries(["year", "month", "day", "hour", "minute", "second"].map((name) => [name, "numeric"]));

@@ -5,11 +5,12 @@ import { showAuditPage } from "./audit.js";
 import { fetchStatus, showClusterPage } from "./cluster.js";
 import { showError } from "./dom.js";
 import { LOCAL_TIMEZONE, localizeTimes } from "./format.js";
+import { showLoadPage } from "./load.js";
 import { showWorkloadPage } from "./workload.js";
 
 const tokenField = document.getElementById("token");
-const PAGES = { "sign-in": () => tokenField.focus(), cluster: showClusterPage, audit: showAuditPage, workload: showWorkloadPage };
-const PAGE_TITLES = { "sign-in": "Sign in", cluster: "Cluster", audit: "Audit", workload: "Workload" };
+const PAGES = { "sign-in": () => tokenField.focus(), cluster: showClusterPage, load: showLoadPage, audit: showAuditPage, workload: showWorkloadPage };
+const PAGE_TITLES = { "sign-in": "Sign in", cluster: "Cluster", load: "Load", audit: "Audit", workload: "Workload" };
 /** Cancels the requests of the current page, so that a late response cannot change the next one. */
 let navigation = new AbortController();
 
@@ -17,7 +18,7 @@ async function showCurrentPage(message = null) {
   navigation.abort();
   const { signal } = (navigation = new AbortController());
   const [, name, query] = location.hash.match(/^#?([^?]*)\??(.*)/);
-  const page = getToken() == null ? "sign-in" : ["audit", "workload"].includes(name) ? name : "cluster";
+  const page = getToken() == null ? "sign-in" : ["audit", "load", "workload"].includes(name) ? name : "cluster";
   for (const id in PAGES) document.getElementById(id).hidden = id !== page;
   for (const id of ["navigation", "sign-out"]) document.getElementById(id).hidden = page === "sign-in";
   for (const link of document.querySelectorAll("nav a")) link.ariaCurrent = link.hash === `#${page}` ? "page" : null;
@@ -35,9 +36,9 @@ async function showCurrentPage(message = null) {
   if (!signal.aborted) document.getElementById("audit").ariaBusy = false;
 }
 
-/** Hides the cluster page from a token with a scope. The current page reports any failure. */
+/** Hides the cluster and load pages from a token with a scope. The current page reports any failure. */
 function checkScope() {
-  document.getElementById("cluster-link").hidden = false;
+  for (const id of ["cluster-link", "load-link"]) document.getElementById(id).hidden = false;
   if (getToken() != null) fetchStatus().catch(() => {});
 }
 

@@ -1,8 +1,8 @@
 // The workload page: its nodes, lag, pause, problems, rejections and deployments.
 
 import { collectLines, createPath, fetchJson, readWithinHorizon, streamLines } from "./api.js";
-import { createCard, createElement, createLink, createNote, createProblem, createTable, replaceContent } from "./dom.js";
-import { formatCount, formatMilliseconds, formatPayload, formatTime } from "./format.js";
+import { createCard, createElement, createLink, createNote, createProblem, createTable, createTiles, replaceContent } from "./dom.js";
+import { formatBytes, formatCount, formatMicroseconds, formatMilliseconds, formatPayload, formatTime } from "./format.js";
 import { createRecord } from "./inputs.js";
 import { formatJson } from "./json.js";
 import { pollPage } from "./polling.js";
@@ -30,7 +30,8 @@ export function showWorkloadPage(pageSignal, { app, key, timezone }) {
       createElement("div.toolbar", {}, createElement("h1", {}, `${app} / ${key}`), createLink("audit", view, "State and history")),
       workload.input_tail === 0 ? createElement("p.notice.warning", {}, `The key "${key}" has no inputs in ${app}.`) : [
         createElement("div.stack", {}, workload.problems.map(createProblem),
-          workload.problems.length === 0 && createElement("p.notice.healthy.live", {}, "No problem.")),
+          workload.problems.length === 0
+            && (workload.cost?.advice ? createProblem(workload.cost.advice) : createElement("p.notice.healthy.live", {}, "No problem."))),
         createSummary(workload, pausingInput, timezone),
         createCard("Rejections", rejections.create()),
         createCard("Deployments", createDeployments(deployments, timezone)),
@@ -54,9 +55,14 @@ function createSummary(workload, pausingInput, timezone) {
     Outputs: formatCount(workload.output_tail),
   };
   return createElement("div.stack", {},
-    createElement("div.tiles", {}, Object.entries(tiles).map(([label, value]) =>
-      createElement("div.card", {}, createElement("span.muted", {}, label), createElement("strong", {}, value)))),
+    createTiles(tiles),
     createNote(`Shard ${workload.shard} on ${workload.log_replicas.join(", ")}, led by ${workload.log_leader}. Standby agent: ${workload.standby ?? "none"}.`),
+    workload.cost && createCard("Time of an input", createTable([
+      ["Waiting", (cost) => formatMicroseconds(cost.waiting_us), true],
+      ["Folding", (cost) => formatMicroseconds(cost.folding_us), true],
+      ["Committing", (cost) => formatMicroseconds(cost.committing_us), true],
+      ["Memory", (cost) => formatBytes(cost.memory_bytes), true],
+    ], [workload.cost])),
     workload.pause && createCard("Pause", createTable([
       ["At input", (pause) => pause.offset],
       ["Since", (pause) => formatTime(pause.paused_at, timezone)],

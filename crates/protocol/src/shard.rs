@@ -1,5 +1,7 @@
 //! Requests to a shard's leader. Every read is linearizable and returns committed data only.
 
+pub mod usage;
+
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -307,6 +309,9 @@ pub struct WorkloadInfo {
     /// The end of the latest delta, or 0.
     #[serde(default, with = "crate::version::since_v5")]
     pub delta_offset: InputOffset,
+    /// `None` if no agent has reported its load to the leader.
+    #[serde(default, with = "crate::version::optional_since_v5")]
+    pub cost: Option<usage::WorkloadCost>,
 }
 
 impl WorkloadInfo {
@@ -381,6 +386,8 @@ pub struct ShardStatus {
     /// Those of `agents` that have yet to load the modules that were the latest at their start.
     #[serde(default, with = "crate::version::since_v4")]
     pub starting_agents: Vec<NodeId>,
+    #[serde(default, with = "crate::version::optional_since_v5")]
+    pub load: Option<Box<usage::ShardLoad>>,
 }
 
 /// The length of [`ShardStatus::latency_counts`].

@@ -29,6 +29,7 @@ mod step_wait;
 mod subscriptions;
 mod tenant_reader;
 mod timer_scheduler;
+mod usage;
 mod waits;
 
 use std::sync::Arc;

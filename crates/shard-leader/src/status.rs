@@ -15,12 +15,13 @@ use tailfold_shard_state::ShardState;
 
 use crate::{
     batch_waits::BatchWaits, latency::LatencyRecorder, proposals::Proposals, relay::Relay,
-    scans::WorkloadSummary, subscriptions::Subscriptions,
+    scans::WorkloadSummary, subscriptions::Subscriptions, usage::UsageRecorder,
 };
 
 pub struct Describer<'a, 'b> {
     pub context: &'a Context<'b>,
     pub latency: &'a LatencyRecorder,
+    pub usage: &'a UsageRecorder,
     pub summary: &'a WorkloadSummary,
     pub subscriptions: &'a Subscriptions,
     pub isolation: &'a Isolation,
@@ -56,6 +57,7 @@ impl Describer<'_, '_> {
             last_progress_at: workload.last_progress_at,
             shard_time: self.get_shard_time(),
             wait: self.find_input_wait(index),
+            cost: self.describe_cost(index, workload.app),
             pause: self.state.find_pause(index),
             skips: workload.list_skips().to_vec(),
             open_faults: workload.get_faults().list_open().to_vec(),
@@ -118,6 +120,7 @@ impl Describer<'_, '_> {
             throttles: self.list_throttles(),
             lagging_workloads: self.list_lagging(),
             waits: Some(self.list_waits()),
+            load: Some(self.describe_load().into()),
             restore_pause: self.describe_restore_pause(),
         }
     }

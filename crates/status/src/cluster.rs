@@ -12,8 +12,8 @@ use tailfold_protocol::{
 use utoipa::ToSchema;
 
 use super::{
-    ApplicationReport, BackupReport, GatewayReport, Observations, Problem, VersionReport,
-    WorkloadReport,
+    ApplicationReport, BackupReport, GatewayReport, LoadReport, Observations, Problem,
+    VersionReport, WorkloadReport,
     applications::{
         describe_applications, diagnose_application, diagnose_old_rules, diagnose_restore_pause,
     },
@@ -58,6 +58,8 @@ pub struct ClusterReport {
     pub remote_file_count: Option<u64>,
     /// Sums over the shards that answered.
     pub totals: Counts,
+    /// Null before format version 5.
+    pub load: Option<LoadReport>,
     pub applications: Vec<ApplicationReport>,
     pub log_nodes: Vec<LogNodeReport>,
     pub agents: Vec<AgentReport>,
@@ -213,6 +215,9 @@ impl ClusterReport {
         problems.extend(applications.iter().flat_map(diagnose_application));
         problems.extend(super::message_losses::diagnose_message_losses(&status));
         warnings.extend(super::kafka::diagnose_producers(&status));
+        let load = LoadReport::new(&status, None);
+        let advice = load.iter().flat_map(|load| &load.advice);
+        warnings.extend(advice.filter(|advice| !problems.contains(advice)).cloned());
         let compute_bound_ms = |index| get_latency_bucket_bound(index).as_micros() as f64 / 1000.0;
         Self {
             time: time.to_string(),
@@ -231,6 +236,7 @@ impl ClusterReport {
                 answered_shards().flat_map(|shard| &shard.throttles),
             ),
             totals,
+            load,
             applications,
             paused_workloads,
             log_nodes,

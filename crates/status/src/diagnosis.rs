@@ -57,9 +57,12 @@ pub(super) fn diagnose_workload(
                 "No agent holds a lease on the workload's shard.",
                 START_AGENT_ACTION,
             )),
-            Some(_) => {
-                diagnose_wait(app_name, shard, &Wait { app, kind, subject, duration, blocker })
-            }
+            Some(_) => diagnose_wait(
+                app_name,
+                shard,
+                &Wait { app, kind, subject, duration, blocker },
+                Some(info),
+            ),
         }
     }));
     let last_verdict = info

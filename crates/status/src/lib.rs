@@ -9,6 +9,7 @@ mod degradation;
 mod diagnosis;
 mod gateways;
 mod kafka;
+mod load;
 mod message_losses;
 mod observations;
 mod series;
@@ -24,6 +25,10 @@ pub use backup::{BackupReport, DamagedObjectReport, MAX_BACKUP_AGE};
 pub use cluster::{AgentReport, ClusterReport, Counts, LogNodeReport, NodeState, ShardReport};
 pub use diagnosis::{Problem, format_list};
 pub use gateways::{GatewayReport, probe_gateways};
+pub use load::{
+    AgentLoadReport, ApplicationLoadReport, BusyWorkloadReport, CostReport, HeadroomReport,
+    LoadReport, ZoneLossReport, fetch_load_report,
+};
 pub use observations::{Observations, fetch_cluster_report};
 pub use series::render_cluster_metrics;
 pub use throttles::ThrottleReport;

@@ -7,7 +7,10 @@ use std::fmt::{Display, Write};
 
 use tailfold_protocol::{NodeId, wait::WaitKind};
 
-use super::{ApplicationHealth, ClusterReport, Counts, NodeState, ShardReport, ThrottleReport};
+use super::{
+    AgentLoadReport, ApplicationHealth, ApplicationLoadReport, ClusterReport, Counts, LoadReport,
+    NodeState, ShardReport, ThrottleReport,
+};
 
 type GetValue = fn(&ShardReport, &Counts) -> f64;
 
@@ -103,6 +106,7 @@ pub fn render_cluster_metrics(report: &ClusterReport) -> String {
         write_latency(&mut exposition, labels, &shard.latency_counts, &report.latency_bounds_ms);
     }
     write_applications(&mut exposition, report);
+    report.load.iter().for_each(|load| write_load(&mut exposition, load));
     exposition.start_family("restore_paused", "gauge", "Whether the restored cluster is paused.");
     exposition.write_sample("", "", u8::from(report.has_restore_pause));
     exposition.start_family("agent_up", "gauge", "Whether the agent holds a lease or is drained.");
@@ -180,6 +184,36 @@ fn write_applications(exposition: &mut Exposition, report: &ClusterReport) {
         for (kind, count) in &health.fault_counts {
             exposition.write_sample("", format_args!("{labels},kind=\"{kind}\""), count);
         }
+    }
+}
+
+fn write_load(exposition: &mut Exposition, load: &LoadReport) {
+    type Family<Report> = (&'static str, &'static str, fn(&Report) -> f64);
+    const AGENT_FAMILIES: [Family<AgentLoadReport>; 3] = [
+        ("agent_busy_cores", "The agent's recent CPU time.", |agent| agent.busy_cores),
+        ("agent_capacity_cores", "The CPU time that the agent gets.", |agent| agent.capacity_cores),
+        ("agent_wait_seconds", "The age of its oldest input.", |agent| agent.wait_ms as f64 / 1e3),
+    ];
+    const APP_FAMILIES: [Family<ApplicationLoadReport>; 2] = [
+        ("app_cpu_cores", "The recent CPU time of folds and queries.", |app| app.cpu_cores),
+        ("app_memory_bytes", "The estimated size of the instances.", |app| app.memory_bytes as f64),
+    ];
+    for (name, help, get_value) in AGENT_FAMILIES {
+        exposition.start_family(name, "gauge", help);
+        for agent in &load.agents {
+            exposition.write_sample("", format_args!("node=\"{}\"", agent.id), get_value(agent));
+        }
+    }
+    for (name, help, get_value) in APP_FAMILIES {
+        exposition.start_family(name, "gauge", help);
+        for app in &load.applications {
+            exposition.write_sample("", format_args!("app=\"{}\"", app.name), get_value(app));
+        }
+    }
+    if let Some(loss) = load.headroom.as_ref().and_then(|headroom| headroom.zone_loss.as_ref()) {
+        let help = "The agents' utilization without their largest zone.";
+        exposition.start_family("zone_loss_utilization", "gauge", help);
+        exposition.write_sample("", "", loss.utilization);
     }
 }
 

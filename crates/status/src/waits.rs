@@ -13,7 +13,7 @@ use tailfold_protocol::{
 };
 use utoipa::ToSchema;
 
-use super::{ApplicationReport, Problem, diagnosis::START_AGENT_ACTION};
+use super::{ApplicationReport, Problem, diagnosis::START_AGENT_ACTION, load::diagnose_cost};
 
 /// An application's longest wait of one kind.
 #[derive(Debug, Serialize, ToSchema)]
@@ -55,12 +55,15 @@ pub(super) fn describe_waits(status: &ClusterStatus) -> Vec<WaitReport> {
     let reports =
         longest_waits.into_iter().map(|((app, kind, is_caused_by_nodes), (shard, wait))| {
             let app = map.applications.get(app.0 as usize).map_or("", |app| &app.name);
+            let mut lagging =
+                status.shards[shard.0 as usize].iter().flat_map(|answer| &answer.lagging_workloads);
+            let info = lagging.find(|info| (info.app, &info.key) == (wait.app, &wait.subject));
             WaitReport {
                 app: app.to_owned(),
                 kind,
                 wait_ms: wait.duration.as_millis().try_into().unwrap_or(u64::MAX),
                 is_caused_by_nodes,
-                problem: diagnose_wait(app, shard, &wait),
+                problem: diagnose_wait(app, shard, &wait, info),
                 subject: wait.subject,
             }
         });
@@ -113,10 +116,21 @@ pub(super) fn find_input_wait(info: &WorkloadInfo) -> Option<InputWait> {
     })
 }
 
-pub(super) fn diagnose_wait(app: &str, shard: GroupId, wait: &Wait) -> Option<Problem> {
+/// `info` describes the wait's subject, if that is known.
+pub(super) fn diagnose_wait(
+    app: &str,
+    shard: GroupId,
+    wait: &Wait,
+    info: Option<&WorkloadInfo>,
+) -> Option<Problem> {
     let Wait { kind, subject, duration, blocker, .. } = wait;
     if *duration <= MAX_WAIT {
         return None;
+    }
+    if (*kind, blocker) == (WaitKind::Input, &Blocker::Backlog)
+        && let Some(problem) = info.and_then(|info| diagnose_cost(app, info))
+    {
+        return Some(problem);
     }
     let work = match kind {
         WaitKind::Input => format!("An input of {app} {subject:?}"),

@@ -13,7 +13,7 @@ use tailfold_protocol::{
 };
 
 use super::{
-    PauseReport, Problem,
+    CostReport, PauseReport, Problem,
     diagnosis::{diagnose_shard, diagnose_workload},
     waits::find_input_wait,
 };
@@ -50,6 +50,8 @@ pub struct WorkloadReport {
     pub stall_ms: u64,
     /// Null unless the workload is paused, in which case `wait_ms` and `stall_ms` are 0.
     pub pause: Option<PauseReport>,
+    /// Where its time goes. Null before format version 5, and without agents.
+    pub cost: Option<CostReport>,
     pub problems: Vec<Problem>,
 }
 
@@ -74,6 +76,7 @@ impl WorkloadReport {
             snapshot_offset: info.snapshot_offset.0,
             wait_ms: wait.as_millis() as u64,
             stall_ms: stall.as_millis() as u64,
+            cost: CostReport::from_info(app_name, info),
             problems: diagnose_workload(app_name, shard, info),
         }
     }

@@ -398,6 +398,11 @@ class Client:
         body = json.loads(self._send_request("GET", _build_path(app, key)))
         return WorkloadInfo(*(body[name] for name in WorkloadInfo._fields))
 
+    def get_load(self, app: str | None = None) -> dict[str, Any]:
+        """Returns the report of `tailfold top --json`, for all applications or for `app`."""
+        query = "" if app is None else f"?{urlencode({'app': app})}"
+        return dict(json.loads(self._send_request("GET", f"/v1/load{query}")))
+
     def _append_lines(self, app: str, lines: list[str]) -> list[AppendResult]:
         return self._appender.append_lines(_build_path(app, None, "/inputs"), lines)
 

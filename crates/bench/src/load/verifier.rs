@@ -12,7 +12,7 @@ use tailfold_protocol::{
 };
 
 use super::{
-    checker::{Findings, SendTimes, WorkloadChecker},
+    checker::{Completion, Findings, SendTimes, WorkloadChecker},
     profile::WorkloadSpec,
     random::report::AppStatistics,
     statistics::Statistics,
@@ -151,8 +151,11 @@ impl Verifier {
         {
             return;
         }
-        findings.completions.retain(|completion| Some(completion.rank) != self.oversized_rank);
         let mut totals = self.totals.lock();
+        let is_untimed = |completion: &mut Completion| Some(completion.rank) == self.oversized_rank;
+        for completion in findings.completions.extract_if(.., is_untimed) {
+            totals.statistics.record_untimed_completion(completion.received_us);
+        }
         totals.statistics.record_completions(&findings.completions);
         if !totals.app_statistics.is_empty() {
             let get_app_index = |rank: u32| self.workloads[rank as usize].app_index;

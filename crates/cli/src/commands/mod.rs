@@ -32,6 +32,7 @@ mod states;
 mod status;
 mod subscribe;
 mod token;
+mod top;
 mod verify;
 
 use tailfold_protocol::Role;
@@ -70,6 +71,8 @@ pub enum Command {
     Subscribe(subscribe::Arguments),
     /// Show the health of the cluster, or why a workload is stalled
     Status(status::Arguments),
+    /// Show the busiest applications, agents and workloads, and the headroom
+    Top(top::Arguments),
 
     // Handle releases and faults.
     /// Deploy an application's canary to every workload
@@ -152,6 +155,7 @@ impl Command {
             Self::Query(arguments) => block_on(query::run_command(arguments)),
             Self::Subscribe(arguments) => block_on(subscribe::run_command(arguments)),
             Self::Status(arguments) => block_on(status::run_command(arguments)),
+            Self::Top(arguments) => block_on(top::run_command(arguments)),
 
             // Handle releases and faults.
             Self::Promote(arguments) => block_on(releases::promote_canary(arguments)),

@@ -8,6 +8,7 @@ use tailfold_gateway::status::{
 };
 use tailfold_protocol::NodeId;
 
+use super::top::{format_cpu_use, format_microseconds};
 use crate::{
     connection::ClusterArguments,
     output::{OutputArguments, escape_controls, format_table},
@@ -62,6 +63,7 @@ fn format_cluster(report: &ClusterReport) -> String {
     let mut text = format_problems(&report.problems, "The cluster is healthy.");
     text.extend(report.warnings.iter().map(|warning| format_problem("Warning", warning)));
     text.extend(report.throttles.iter().map(|throttle| format!("{}\n\n", throttle.description)));
+    let headroom = report.load.as_ref().and_then(|load| load.headroom.as_ref());
     let format_total = |text: String| match report.shards.len() - available_count {
         0 => text,
         _ if available_count == 0 => "unknown".into(),
@@ -78,6 +80,7 @@ fn format_cluster(report: &ClusterReport) -> String {
         ),
         ("Shards", format!("{available_count} of {} available", report.shards.len())),
         ("Agents", format_agents(&report.agents)),
+        ("Load", headroom.map_or("unknown".into(), format_cpu_use)),
         ("Gateways", format_gateways(&report.gateways)),
         ("Format", format_version(&report.format_version)),
         ("Backup", format_backup(report)),
@@ -208,7 +211,17 @@ fn format_workload(report: &WorkloadReport) -> String {
         _ => format!("The workload is {:.1} s behind.", report.wait_ms as f64 / 1000.0),
     };
     let replicas: Vec<_> = report.log_replicas.iter().map(NodeId::to_string).collect();
+    let advice = report.cost.iter().flat_map(|cost| &cost.advice);
+    let warnings: String = (advice.filter(|advice| !report.problems.contains(advice)))
+        .map(|advice| format_problem("Warning", advice))
+        .collect();
+    let input_time = report.cost.as_ref().map_or("unknown".into(), |cost| {
+        let [waiting, folding, committing] =
+            [cost.waiting_us, cost.folding_us, cost.committing_us].map(format_microseconds);
+        format!("{waiting} waiting, {folding} folding, {committing} committing")
+    });
     format_problems(&report.problems, &summary)
+        + &warnings
         + &format_fields([
             (
                 "Inputs",
@@ -218,6 +231,7 @@ fn format_workload(report: &WorkloadReport) -> String {
                 ),
             ),
             ("Outputs", report.output_tail.to_string()),
+            ("Input time", input_time),
             ("Snapshot", format!("covers {} inputs", report.snapshot_offset)),
             ("Owner", format_node(report.owner)),
             ("Standby", format_node(report.standby)),
@@ -240,14 +254,14 @@ pub fn format_problems(problems: &[Problem], summary_without_problems: &str) -> 
     problems.iter().map(|problem| format_problem("Problem", problem)).collect()
 }
 
-fn format_problem(label: &str, Problem { cause, action }: &Problem) -> String {
+pub(super) fn format_problem(label: &str, Problem { cause, action }: &Problem) -> String {
     format!("{label}: {}\nAction:  {}\n\n", escape_controls(cause), escape_controls(action))
 }
 
-fn format_fields<const N: usize>(fields: [(&str, String); N]) -> String {
+pub(super) fn format_fields<const N: usize>(fields: [(&str, String); N]) -> String {
     fields.map(|(name, value)| format!("{name:14}{value}\n")).concat()
 }
 
-fn format_node(node: Option<NodeId>) -> String {
+pub(super) fn format_node(node: Option<NodeId>) -> String {
     node.map_or("none".into(), |node| node.to_string())
 }

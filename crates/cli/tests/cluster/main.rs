@@ -14,6 +14,7 @@ mod guests;
 mod inspection;
 mod interface;
 mod joining;
+mod load_report;
 mod log_faults;
 mod log_isolation;
 mod membership;

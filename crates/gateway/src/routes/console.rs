@@ -24,6 +24,7 @@ const FILES: &[(&str, &str, &str)] = &[
     embed_file!("format.js"),
     embed_file!("inputs.js"),
     embed_file!("json.js"),
+    embed_file!("load.js"),
     embed_file!("main.js"),
     embed_file!("plot.js"),
     embed_file!("polling.js"),

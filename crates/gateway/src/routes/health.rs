@@ -11,7 +11,10 @@ use crate::{
     error::ApiError,
     extract::{NoParameters, Path, Query, WorkloadPath},
     node::Gateway,
-    status::{ClusterReport, WorkloadReport, fetch_workload_report, render_cluster_metrics},
+    status::{
+        ClusterReport, LoadReport, WorkloadReport, fetch_load_report, fetch_workload_report,
+        render_cluster_metrics,
+    },
 };
 
 const READINESS_TIMEOUT: Duration = Duration::from_secs(1);
@@ -43,6 +46,27 @@ pub(super) async fn get_status(
 ) -> Result<Json<Arc<ClusterReport>>, ApiError> {
     caller.authorize_cluster(Action::Describe)?;
     Ok(Json(caller.gateway.fetch_report().await?))
+}
+
+#[derive(serde::Deserialize, utoipa::IntoParams)]
+#[serde(deny_unknown_fields)]
+#[into_params(parameter_in = Query)]
+pub(super) struct LoadParameters {
+    /// List only this application and its workloads.
+    app: Option<String>,
+}
+
+/// Get the busiest applications, agents and workloads, and the headroom
+#[utoipa::path(
+    get, path = "/v1/load", tag = "status", params(LoadParameters),
+    responses((status = 200, body = LoadReport, description = "Means over the last 5 to 10 s"))
+)]
+pub(super) async fn get_load(
+    UnconfirmedCaller(caller): UnconfirmedCaller,
+    Query(parameters): Query<LoadParameters>,
+) -> Result<Json<LoadReport>, ApiError> {
+    caller.authorize_cluster(Action::Describe)?;
+    Ok(Json(fetch_load_report(&caller.gateway.client, parameters.app.as_deref()).await?))
 }
 
 /// Get the metrics of this gateway and of the cluster

@@ -64,6 +64,7 @@ pub(crate) fn create_router(gateway: Arc<Gateway>) -> Router {
         .routes(routes!(administration::get_retention, administration::change_retention))
         .routes(routes!(administration::read_admin_log))
         .routes(routes!(health::get_status))
+        .routes(routes!(health::get_load))
         .routes(routes!(health::get_metrics))
         .routes(routes!(health::check_health))
         .routes(routes!(health::check_readiness))

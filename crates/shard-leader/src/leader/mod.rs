@@ -37,6 +37,7 @@ use crate::{
     step_wait::StepWait,
     subscriptions::Subscriptions,
     timer_scheduler::TimerScheduler,
+    usage::UsageRecorder,
 };
 
 /// The longest time for which an idle shard's time, and with it trimming, does not advance.
@@ -68,6 +69,7 @@ pub struct Leader {
     relay: Relay,
     timer_scheduler: TimerScheduler,
     latency: LatencyRecorder,
+    usage: UsageRecorder,
     batch_waits: BatchWaits,
     gateway_heartbeats: GatewayHeartbeats,
     last_entry_at: MonotonicTime,
@@ -103,6 +105,7 @@ impl Leader {
             relay: Relay::default(),
             timer_scheduler: TimerScheduler::default(),
             latency: LatencyRecorder::default(),
+            usage: UsageRecorder::new(context.now.monotonic),
             batch_waits: BatchWaits::default(),
             gateway_heartbeats: GatewayHeartbeats::default(),
             last_entry_at: context.now.monotonic,
@@ -136,6 +139,10 @@ impl Leader {
                 self.live_queries.handle_reply(session.connection, reply);
             }
             Message::Agent { message, .. } => {
+                if let AgentMessage::Report(report) = &message {
+                    self.usage.record_report(context.now.monotonic, session.peer, report);
+                    self.latency.record_received_steps(context.now.monotonic, &report.steps);
+                }
                 let proposals =
                     &mut AgentCommands { proposals, backlog_digests: &mut self.backlog_digests };
                 let shard = ShardAccess { state, store, proposals };
@@ -333,6 +340,7 @@ impl Leader {
         self.subscriptions.get_size_bytes()
             + self.dispatcher.get_size_bytes()
             + self.latency.get_size_bytes()
+            + self.usage.get_size_bytes()
     }
 
     fn create_describer<'a, 'b>(
@@ -347,6 +355,7 @@ impl Leader {
             dispatcher: &self.dispatcher,
             isolation: &self.isolation,
             latency: &self.latency,
+            usage: &self.usage,
             proposals: &self.proposals,
             relay: &self.relay,
             subscriptions: &self.subscriptions,

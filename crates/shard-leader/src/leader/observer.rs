@@ -65,6 +65,7 @@ impl ApplyObserver for LeaderObserver<'_, '_> {
         verdict: StepVerdict,
         workload: &Workload,
     ) {
+        self.leader.latency.record_verdict(self.context.now.monotonic, step, verdict);
         if verdict == StepVerdict::Committed {
             self.leader.latency.record_committed_step(step, self.applied_at);
             self.leader

@@ -23,7 +23,8 @@ fn list_permitted_roles(method: &str, path: &str) -> &'static [&'static str] {
         ) => &["auditor"],
         (
             "get",
-            "apps" | "deployments" | "{key}" | "workloads" | "status" | "metrics" | "retention",
+            "apps" | "deployments" | "{key}" | "workloads" | "status" | "load" | "metrics"
+            | "retention",
         ) => &["producer", "consumer", "auditor"],
         _ => &[],
     }
@@ -100,6 +101,7 @@ async fn scope_limits_applications_and_keys() {
         "POST /v1/apps/echo/dry-run",
         "PUT /v1/apps/echo",
         "GET /v1/status",
+        "GET /v1/load?app=echo",
         "POST /v1/tokens",
     ] {
         fixture.send(target, "").await.assert_error(403, "permission_denied", "\"eu\"");

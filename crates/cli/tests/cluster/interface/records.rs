@@ -229,6 +229,7 @@ async fn endpoints_without_parameters_refuse_a_query_string() {
         "GET /v1/apps/echo/verify",
         "GET /v1/apps",
         "GET /v1/status",
+        "GET /v1/load",
         "GET /v1/tokens",
         "POST /v1/tokens",
         "DELETE /v1/tokens/missing",
