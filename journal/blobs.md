@@ -50,6 +50,9 @@ The 20 MiB are five copies and the calls' own traffic.
 **A wrong guess.** The design counted 72 copies, between log nodes. The agents' 72 were found only because the measurement included the
 module's first use.
 
+**What the simulator detects.** Each of these mutations fails it: no gate on appends, no gate on checkpoints, no sync of the directory,
+a collection that ignores references, and a backup without blobs.
+
 ## What remains
 
 - A group never releases a blob. Shared tables need an entry that does, and an expiry in the archive.
