@@ -90,7 +90,9 @@ The figures are those of their time. `bugs/` has one file for each investigated 
 - [Backup and restore](backup.md)
 - [Faults during and after a restore](restore-faults.md)
 - [The pause of a restored cluster](restore-pause.md)
+- [Modules outside the Raft log](blobs.md)
 - [Format versions](format-versions.md)
+- [Rolling upgrades from one release only](one-live-release.md)
 
 ## Flow control and memory
 
