@@ -565,8 +565,12 @@ async fn an_added_log_node_gets_the_archive_with_which_the_cluster_runs() {
 #[tokio::test]
 async fn status_asks_for_the_source_until_the_first_checkpoint_has_counted_its_objects() {
     let [source, parent] = [(); 2].map(|()| tempdir().unwrap());
-    let config =
-        ArchiveConfig { after_seconds: Some(1), ..create_directory_archive(source.path()) };
+    // The short window makes the backup seal the input's segment within seconds.
+    let config = ArchiveConfig {
+        after_seconds: Some(1),
+        restore_window_seconds: Some(8),
+        ..create_directory_archive(source.path())
+    };
     let mut fixture = Fixture::start_with(|options| options.settings.archive = Some(config)).await;
     append_keyed(&fixture, "a").await;
     wait_until_archived(&fixture).await;

@@ -208,7 +208,8 @@ async fn expires_each_output_at_the_horizon() {
         .unwrap();
     assert_eq!(read_status(first).await, 200);
     let reply = fixture.run_command("subscribe echo --json --limit 1", "").await;
-    assert_eq!(reply.parse_lines()[1]["offset"], first);
+    let offset = reply.parse_lines().iter().find_map(|line| line["offset"].as_u64());
+    assert_eq!(offset, Some(first as u64));
     let peer = &mut Peer::connect(&fixture).await;
     let partition = ListOffsetsPartition::default().with_timestamp(-2);
     let topic = ListOffsetsTopic::default().with_name(TopicName("echo.outputs".into()));
