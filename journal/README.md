@@ -109,6 +109,7 @@ The figures are those of their time. `bugs/` has one file for each investigated 
 - [The gateway's cost for each request](gateway-request-cost.md)
 - [Calls and live queries](calls-and-live-queries.md)
 - [Repeating `append --idempotency-prefix`](repeated-appends.md)
+- [Requests that the cluster cannot interpret](ambiguous-requests.md)
 - [Kafka on the gateway](kafka-gateway.md)
 - [Kafka consumers, and the gateway in the simulator](kafka-consumers.md)
 - [Sequences of idempotent Kafka producers](kafka-producer-sequences.md)
