@@ -26,6 +26,12 @@ covers a whole input; the file's final position has the whole chain hash.
 would then find those timers in neither of two adjacent periods. It does understand an entry that stands for a timer. Such a program still
 misses them if it pages with `to_offset` as the end.
 
+## A due timer that does not precede the next input
+
+An input that is resent in a restore's pause precedes the overdue timers. For a period that ended between the deadline and that input, no
+closing timer fired, so the outputs of the period's last input were compared with none. `export` and `explain` then reported that the
+history does not match its replay. The closing span now exists only if one of its timers belongs to the period.
+
 ## Right-to-left text
 
 Isolating each JSON string was the first idea. It leaves records that are not JSON, and JSON inside a string, to be reordered. The console

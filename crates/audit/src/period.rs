@@ -69,8 +69,8 @@ impl PeriodHistory {
         self.history.auditor.run_job(fire_timers).await
     }
 
-    /// Returns the input after the period and its outputs, and the period's end, if any timer before that input can
-    /// belong to the period. `replay` must have processed the period's last input.
+    /// Returns the input after the period and its outputs, and the period's end, if a timer before that input
+    /// belongs to the period. `replay` must have processed the period's last input.
     pub async fn read_closing_span(
         &self,
         replay: &Replay,
@@ -83,6 +83,9 @@ impl PeriodHistory {
             source.read_inputs(range.end, 1),
             source.read_outputs(range.end.0..range.end.0 + 1, committed.output_tail)
         )?;
-        Ok(Some((Span { inputs, outputs: Some(outputs), snapshots: Vec::new() }, time)))
+        // An input that was saved in a restore's pause precedes the due timers.
+        let has_timer = replay.is_timer_due(&get_first_input(&inputs)?, time, committed);
+        let span = Span { inputs, outputs: Some(outputs), snapshots: Vec::new() };
+        Ok(has_timer.then_some((span, time)))
     }
 }

@@ -75,6 +75,40 @@ async fn fetch_pause_cause(fixture: &Fixture, key: &str) -> Value {
 }
 
 #[tokio::test]
+async fn a_period_can_end_between_a_deadline_and_the_resend_that_precedes_its_timer() {
+    let directory = tempfile::tempdir().unwrap();
+    let archive = Some(create_directory_archive(directory.path()));
+    let mut fixture = Fixture::start_with(|options| options.settings.archive = archive).await;
+    // The last input of the period has an output.
+    let module = PAYMENTS.replace("(then ", "(then (call $emit (i32.const 0) (i32.const 1)) ");
+    fixture.send("PUT /v1/apps/payments", module).await.parse_json();
+    wait_for_backup(&fixture).await;
+    append_action(&fixture, "shop", "authorize").await;
+    let time = fixture.fetch_past_time("/v1/apps/payments/workloads/shop").await;
+    let has_expired = async || read_outputs(&fixture, "shop").await == "c\nexpired\n";
+    wait_until("the source's timer fires", has_expired).await.unwrap();
+    wait_for_backup(&fixture).await;
+
+    fixture.restore_paused_cluster(Some(time), None);
+    let receipt = append_action(&fixture, "shop", "capture").await;
+    fixture.run_checked("resume --all").await;
+    fixture.run_checked("state payments shop").await;
+    let saved_at: jiff::Timestamp = receipt["timestamp"].as_str().unwrap().parse().unwrap();
+    let end = saved_at - jiff::SignedDuration::from_micros(1);
+    let mut reports = Vec::new();
+    for command in [
+        "state payments shop --time",
+        "export payments shop period.tfx --to",
+        "explain payments shop --to",
+    ] {
+        let text = fixture.run_checked(&format!("{command} {end} --json")).await;
+        reports.push(serde_json::from_str::<Value>(&text).unwrap());
+    }
+    assert_eq!(reports[0]["digest"], reports[1]["state_digest"]);
+    assert!(reports.iter().all(|report| report["unfired_timer_count"] == 1), "{reports:?}");
+}
+
+#[tokio::test]
 async fn resends_precede_the_timers_that_became_due_after_the_restored_time() {
     let directory = tempfile::tempdir().unwrap();
     let archive = Some(create_directory_archive(directory.path()));
