@@ -121,5 +121,31 @@ The tree first took 12, 61 and 311 s, because each level hashed all levels below
 and 80,000 cards, each with a hash set, took 0.4, 1.4 and 6.0 s of CPU time.
 
 **What remains.** Each level parses its text again, which is the tree's remaining factor; one pass that indexes the brackets would remove it.
-The comparison's memory, up to 40 times the export, is not in the agent's credit for a migration. An agent also runs the check when it
-replays a committed migration, where nothing reads its verdict.
+An agent also runs the check when it replays a committed migration, where nothing reads its verdict.
+
+## What SDK guests on a cluster showed
+
+The generated types had no collection with initial elements and no marker of the SDK, and their imports filled an absent field with its
+initial value. Each gap hid a wrong verdict.
+
+| Case | Before | Change |
+|---|---|---|
+| A rollback past a hash set with four initial elements | 388 of 400 workloads paused, because the comparison with the initial value depended on the order | That comparison uses the probe for sets. None paused |
+| `deploy` of the earlier module, with a map that has integer keys | Refused for `query:` paths. The export has markers, so the default answer did not count as its repetition | Markers are ignored there, which also saves one comparison |
+| A field starts as 500, its `#[serde(default)]` is 0, and an input sets it to 0 | Any deployment dropped it | Only a return consults the import's default |
+| A refusal while format version 4 is active | It printed `--allow-change`, which that version refuses | It names `--allow-state-change` |
+
+Agents of 0.4 and 0.5 can disagree during an upgrade: the first migrates, and the second pauses. Only one verdict commits, and both have
+one chain hash. Skipping the check until the activation would lose values, and keeping the old one only postpones the same pause. The
+changelog therefore puts the dry run before the first agent's upgrade.
+
+**Memory.** The credit of a migration was three times its instance, and a hash set of integers needs more. The credit is now 16 times, and
+elements are paired by sorting instead of by a hash table. The peak resident size of one agent, in a debug build on a busy machine, one run each:
+
+| Hash sets of `u64` | Budget in MiB | Before the migration | Peak before the change | Peak after it |
+|---|---|---|---|---|
+| 12 workloads, each with an export of 10 MB | 1,024 | 450 | 1,741 | 546 |
+| One workload with an export of 99 MB | 2,048 | 490 | 2,227 | 1,845 |
+
+The first row took 62 s instead of 35 s, because the migrations then ran one at a time. An application always gets one job, so a single
+large state can still exceed the budget. So can an undeclared change of every element of a large array, because each change is kept.

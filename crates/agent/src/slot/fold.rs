@@ -37,8 +37,9 @@ const MAX_SMALL_INSTANCE_BYTES: usize = 4 << 20;
 const REDUCED_ALLOWANCE_DIVISOR: u64 = 16;
 /// The credit for what the inputs of one job add to a state.
 const JOB_GROWTH_BYTES: usize = 1 << 20;
-/// A migration allocates the exported state, the imported one, and its export for the comparison.
-const MIGRATION_COPY_COUNT: usize = 3;
+/// The memory of a migration and its check, as a multiple of the instance's. A hash set of integers needs the
+/// most, because each element is paired with its counterpart. See journal/migration-check.md.
+const MIGRATION_COPY_COUNT: usize = 16;
 
 impl Slot {
     /// Returns whether the input was folded at once.

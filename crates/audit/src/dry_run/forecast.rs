@@ -56,6 +56,7 @@ impl Auditor {
                 findings.compared_workload_count
             )),
         };
+        findings.restrict_to_version(client.get_cluster_map().active_version);
         if forecast.pausing_workload_count > 0 && !findings.has_undeclarable_loss {
             forecast.required_paths = findings.required_paths.list_declarations();
         }

@@ -124,6 +124,7 @@ impl Auditor {
                 break;
             }
         }
+        total.restrict_to_version(client.get_cluster_map().active_version);
         Ok(total)
     }
 }

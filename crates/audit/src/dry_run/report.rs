@@ -9,6 +9,7 @@ use tailfold_protocol::{
     deployment::GuestLimits,
     effect::TimerId,
     release::{AllowedChanges, Canary},
+    version::FormatVersion,
 };
 use tailfold_runtime::{ChangedPaths, Excerpt, LostValue, StateLoss};
 
@@ -79,7 +80,8 @@ pub struct DryRunReport {
     /// The further paths that cover the changed values of all compared workloads.
     #[serde(serialize_with = "serialize_paths")]
     pub required_paths: ChangedPaths,
-    /// Whether any finding about a state needs [`Allowances::state_change`], because no path covers it.
+    /// Whether any finding about a state needs [`Allowances::state_change`], because no path covers it, or
+    /// because the active format version has no paths.
     pub has_undeclarable_loss: bool,
     /// Pending timers without a handler, and states that the candidate cannot export.
     pub other_losses: Vec<FailedMigration>,
@@ -269,6 +271,12 @@ impl DryRunReport {
         self.required_paths.add_paths(loss.paths);
         self.changed_values
             .extend(loss.values.into_iter().map(|value| convert_lost_value(key, value)));
+    }
+
+    /// Makes every loss undeclarable if `active_version` refuses a declared path, as during a rolling upgrade.
+    pub(super) fn restrict_to_version(&mut self, active_version: FormatVersion) {
+        self.has_undeclarable_loss |=
+            self.changed_workload_count > 0 && active_version < FormatVersion::V5;
     }
 
     pub(super) fn add_report(&mut self, other: Self) {

@@ -50,6 +50,45 @@ async fn activation_waits_for_every_node_and_names_it() -> anyhow::Result<()> {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn a_refusal_names_no_path_before_version_5_is_active() -> anyhow::Result<()> {
+    let _permit = acquire_cluster_permit().await;
+    let directory = tempfile::tempdir()?;
+    let mut options = LocalOptions::new(BINARY);
+    (options.settings.shard_count, options.settings.format_version) = (1, FormatVersion::V4);
+    let mut cluster = LocalCluster::open(directory.path(), options)?;
+    // The stopped gateway keeps version 4 active.
+    for role in [Role::Log, Role::Agent] {
+        (0..3).try_for_each(|index| cluster.start_node(NodeId::new(role, index), &[]))?;
+    }
+    cluster.wait_until_ready()?;
+    let path = directory.path().display();
+    for version in [1, 2] {
+        let module = format!(
+            r#"(module (import "tailfold" "emit" (func $emit (param i32 i32)))
+            (memory (export "memory") 1) (data (i32.const 0) "{{\"version\":{version}}}")
+            (func (export "apply") (param i32 i64 i64)) (func (export "import_state") (param i32))
+            (func (export "export_state") (call $emit (i32.const 0) (i32.const 13))))"#
+        );
+        std::fs::write(format!("{path}/{version}.wat"), module)?;
+    }
+    let run_command =
+        async |arguments: &str| run_json_command(&format!("{arguments} --cluster {path}")).await;
+    run_command(&format!("deploy app {path}/1.wat")).await?;
+    run_command("append app key --data x --wait").await?;
+    let deployment = format!("deploy app {path}/2.wat");
+    let error = run_command(&deployment).await.unwrap_err().to_string();
+    assert!(error.contains("pass --allow-state-change (in an API"), "{error}");
+    run_command(&format!("{deployment} --allow-state-change")).await?;
+    run_command("append app key --data x --wait").await?;
+    let forecast = &run_command("rollback app").await?["forecast"];
+    assert_eq!(
+        [&forecast["pausing_workload_count"], &forecast["required_paths"]],
+        [&json!(1), &json!([])]
+    );
+    Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn a_log_node_beside_release_0_3_writes_nothing_and_starts_after_a_full_stop()
 -> anyhow::Result<()> {
     /// The TLS alert `no_application_protocol`, with which releases 0.2 and 0.3 answer this one.

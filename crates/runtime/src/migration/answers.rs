@@ -26,6 +26,11 @@ fn is_rounding_error(before: &RawValue, after: &RawValue) -> bool {
         && (before - after).abs() <= MAX_F64_ERROR * before.abs().max(1.0)
 }
 
+/// Returns whether `answer` is `export`, perhaps without the carriage returns with which the SDK marks values.
+fn is_export_repeated(answer: &[u8], export: &[u8]) -> bool {
+    answer == export || answer.iter().eq(export.iter().filter(|byte| **byte != b'\r'))
+}
+
 /// How an answer differs from the source's.
 enum Difference<'a> {
     Values(Vec<Change<'a>>),
@@ -76,7 +81,7 @@ impl<M: Modules> Check<'_, M> {
         let declared = self.deployment.allowed_changes.list_query_paths();
         let declarations = Declarations::new(&declared);
         let Some(before) = self.modules.read_view(instance, View::Query)? else { return Ok(()) };
-        let repeats_export = before == exports.before;
+        let repeats_export = is_export_repeated(&before, exports.before);
         // A `query` that needs an argument can show nothing without one.
         let is_empty = matches!(&before[..], b"" | b"null" | b"[]" | b"{}");
         if is_empty || declarations.covers_value() || (repeats_export && !is_strict) {
@@ -85,7 +90,7 @@ impl<M: Modules> Check<'_, M> {
         let mut after = self.modules.read_view(imported, View::Query)?;
         let reference = Reference { answer: &before, export: exports.before, declarations };
         if after.as_ref().map_or(repeats_export, |after| {
-            (repeats_export && after == exports.after)
+            (repeats_export && is_export_repeated(after, exports.after))
                 || reference.find_difference(after, exports.after).is_none()
         }) {
             return Ok(());
@@ -106,9 +111,9 @@ impl<M: Modules> Check<'_, M> {
         match reference.find_difference(&after, &after_export).expect("the answer differs") {
             Difference::Bytes => loss.add_changed_bytes(View::Query, &before, &after),
             Difference::Values(mut changes) => {
-                let initial =
-                    InitialValue::parse(&self.read_initial_view(Side::Source, View::Query)?);
-                self.remove_initial_fields(View::Query, initial.as_ref(), &mut changes)?;
+                let initial = self.read_initial_view(Side::Source, View::Query)?;
+                let initial = InitialValue::parse(&initial);
+                self.remove_initial_fields(View::Query, &before, initial.as_ref(), &mut changes)?;
                 changes
                     .iter()
                     .for_each(|change| loss.add_change(View::Query, change, initial.as_ref()));

@@ -9,7 +9,7 @@
 //!
 //! [`super::answers`] then looks for values that the export omits. See journal/migration-check.md.
 
-use std::collections::HashSet;
+use std::collections::{BTreeSet, HashSet};
 
 use serde_json::value::RawValue;
 use tailfold_protocol::deployment::Deployment;
@@ -18,7 +18,10 @@ use super::{
     LossCheck, StateLoss, View,
     comparison::{Change, Comparison, Declarations},
     initial_state::InitialValue,
-    json::{Node, PathHash, hash_value, parse_document, parse_node, sum_by_path},
+    json::{
+        Node, PathHash, get_address_range, hash_unordered_value, hash_value, parse_document,
+        parse_node, sum_by_path,
+    },
     sets::{build_probe, identify_sets},
 };
 use crate::RuntimeError;
@@ -118,7 +121,7 @@ impl<M: Modules> Check<'_, M> {
         }
         let initial = self.read_initial_view(Side::Source, View::Export)?;
         let initial = InitialValue::parse(&initial);
-        self.remove_initial_fields(View::Export, initial.as_ref(), &mut changes)?;
+        self.remove_initial_fields(View::Export, before, initial.as_ref(), &mut changes)?;
         if self.deployment.returns_to_earlier_module() {
             self.remove_restored_zeros(exports, &mut changes)?;
         }
@@ -159,12 +162,13 @@ impl<M: Modules> Check<'_, M> {
     }
 
     /// Removes the absent fields that the target's initial state lacks, and that no input has changed: they
-    /// have their value in the source's `initial` state, or after its import of the target's. Only a
-    /// return to an earlier module may remove one that is not zero.
+    /// are zero, as in the source's `initial` state. A return to an earlier module may also remove any other
+    /// value of that state, or of the source after its import of the target's. `before` is the source's `view`.
     pub(super) fn remove_initial_fields(
         &mut self,
         view: View,
-        initial: Option<&InitialValue>,
+        before: &[u8],
+        initial: Option<&InitialValue<'_>>,
         changes: &mut Vec<Change<'_>>,
     ) -> Result<(), RuntimeError> {
         let is_return = self.deployment.returns_to_earlier_module();
@@ -175,25 +179,44 @@ impl<M: Modules> Check<'_, M> {
         if !changes.iter().any(is_candidate) {
             return Ok(());
         }
-        let target_state = self.read_initial_view(Side::Target, View::Export)?;
-        let imported = InitialValue::parse(&self.read_imported_view(&target_state, view)?);
-        let target_initial = InitialValue::parse(&self.read_initial_view(Side::Target, view)?);
-        let Some(target_initial) = target_initial else { return Ok(()) };
-        changes.retain(|change| {
-            let segments = change.path.list_segments();
-            let is_removed_field = is_candidate(change)
-                && segments.split_last().is_some_and(|(name, parent)| {
-                    let object = target_initial.find_value(parent);
-                    object
-                        .is_some_and(|object| object.is_object && object.get_child(name).is_none())
-                });
-            let mut defaults = initial
-                .into_iter()
-                .chain(&imported)
-                .filter_map(|state| state.find_value(&segments));
-            !(is_removed_field
-                && defaults.any(|value| value.hash == hash_value(change.before, change.path.depth)))
-        });
+        let mut imported = Vec::new();
+        if is_return {
+            let target_state = self.read_initial_view(Side::Target, View::Export)?;
+            imported = self.read_imported_view(&target_state, view)?;
+        }
+        let imported = InitialValue::parse(&imported);
+        let target_initial = self.read_initial_view(Side::Target, view)?;
+        let Some(target_initial) = InitialValue::parse(&target_initial) else { return Ok(()) };
+        for defaults in initial.into_iter().chain(&imported) {
+            let find_default = |change: &Change<'_>| {
+                let segments = change.path.list_segments();
+                let (name, parent) = segments.split_last().filter(|_| is_candidate(change))?;
+                let object = target_initial.find_value(parent)?;
+                let default = defaults.find_value(&segments)?;
+                (object.is_object
+                    && object.get_child(name).is_none()
+                    && default.hash == hash_unordered_value(change.before, change.path.depth))
+                .then_some(default.value)
+            };
+            // A field can still differ from its default in the order of an array, which only a set may.
+            let mut comparison = Comparison::default();
+            for change in changes.iter() {
+                if let Some(default) = find_default(change) {
+                    comparison.add_values(change.path.clone(), [change.before, default]);
+                }
+            }
+            match view {
+                View::Export => self.resolve_reorderings(before, &mut comparison)?,
+                View::Query => comparison = comparison.finish_with_order(false),
+            }
+            let moved =
+                comparison.changes.iter().map(|moved| get_address_range(moved.before).start);
+            let moved_addresses = BTreeSet::from_iter(moved);
+            changes.retain(|change| {
+                find_default(change).is_none()
+                    || moved_addresses.range(get_address_range(change.before)).next().is_some()
+            });
+        }
         Ok(())
     }
 

@@ -58,7 +58,7 @@ pub struct Reordering<'a> {
     /// The elements before and afterward. There are at least two.
     pub elements: [Vec<&'a RawValue>; 2],
     /// The index afterward of each element.
-    new_indexes: Vec<usize>,
+    new_indexes: Vec<u32>,
     declarations: Declarations<'a>,
 }
 
@@ -83,6 +83,11 @@ impl<'a> Comparison<'a> {
         comparison
     }
 
+    /// Also compares `values`, which are at `path` and have no declared part.
+    pub fn add_values(&mut self, path: Rc<Path<'a>>, values: [&'a RawValue; 2]) {
+        self.compare_values(path, values, Declarations::new(&[]));
+    }
+
     pub fn has_reorderings(&self) -> bool {
         !self.reorderings.is_empty()
     }
@@ -98,7 +103,7 @@ impl<'a> Comparison<'a> {
         let Reordering { path, elements: [old, new], new_indexes, declarations } = array;
         self.has_other_order |= is_set;
         for (index, element) in old.into_iter().enumerate() {
-            let pair = [element, new[if is_set { new_indexes[index] } else { index }]];
+            let pair = [element, new[if is_set { new_indexes[index] as usize } else { index }]];
             self.compare_child(&path, Segment::Index(index), pair, &declarations);
         }
     }

@@ -4,26 +4,27 @@ use std::collections::HashMap;
 
 use serde_json::value::RawValue;
 
-use super::json::{Node, Segment, hash_value, parse_document, parse_node};
+use super::json::{Node, Segment, hash_unordered_value, parse_document, parse_node};
 
 /// A longer name is no field. The limit keeps the time of a lookup constant.
 pub const MAX_FIELD_NAME_BYTES: usize = 256;
 
 /// A value of an initial state.
-pub struct InitialValue {
-    /// Its [`hash_value`].
+pub struct InitialValue<'a> {
+    pub value: &'a RawValue,
+    /// Its [`hash_unordered_value`].
     pub hash: u64,
     pub is_object: bool,
     children: HashMap<String, Self>,
 }
 
-impl InitialValue {
+impl<'a> InitialValue<'a> {
     /// Returns `None` unless `state` is JSON.
-    pub fn parse(state: &[u8]) -> Option<Self> {
+    pub fn parse(state: &'a [u8]) -> Option<Self> {
         parse_document(state).map(|value| Self::new(value, 0))
     }
 
-    fn new(value: &RawValue, depth: usize) -> Self {
+    fn new(value: &'a RawValue, depth: usize) -> Self {
         let node = parse_node(value, depth);
         let is_object = matches!(node, Node::Object(_));
         let children = match node {
@@ -35,7 +36,7 @@ impl InitialValue {
                 .map(|(name, member)| (name.into_owned(), Self::new(member, depth + 1)))
                 .collect(),
         };
-        Self { hash: hash_value(value, depth), is_object, children }
+        Self { value, hash: hash_unordered_value(value, depth), is_object, children }
     }
 
     pub fn is_empty_object(&self) -> bool {

@@ -8,6 +8,7 @@ use std::{
     collections::HashMap,
     fmt,
     hash::{DefaultHasher, Hash, Hasher},
+    ops::Range,
     rc::Rc,
 };
 
@@ -73,6 +74,12 @@ pub fn parse_node(value: &RawValue, depth: usize) -> Node<'_> {
     };
     // An integer that becomes a float keeps its value.
     node.unwrap_or(Node::Scalar(text.strip_suffix(".0").unwrap_or(text).into()))
+}
+
+/// Returns the addresses of the text of `value`.
+pub fn get_address_range(value: &RawValue) -> Range<usize> {
+    let start = value.get().as_ptr().addr();
+    start..start + value.get().len()
 }
 
 /// One step from a value to its child.
@@ -149,6 +156,19 @@ pub fn hash_value(value: &RawValue, depth: usize) -> u64 {
         }
         Node::Object(members) => (members.iter())
             .map(|(name, member)| compute_hash((name, hash_value(member, depth + 1))))
+            .fold(1, u64::wrapping_add),
+    }
+}
+
+/// Like [`hash_value`], and also whatever the order of its arrays.
+pub fn hash_unordered_value(value: &RawValue, depth: usize) -> u64 {
+    match parse_node(value, depth) {
+        Node::Scalar(text) => compute_hash(text),
+        Node::Array(elements) => (elements.iter())
+            .map(|element| compute_hash(hash_unordered_value(element, depth + 1)))
+            .fold(0, u64::wrapping_add),
+        Node::Object(members) => (members.iter())
+            .map(|(name, member)| compute_hash((name, hash_unordered_value(member, depth + 1))))
             .fold(1, u64::wrapping_add),
     }
 }

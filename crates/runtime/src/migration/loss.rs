@@ -91,7 +91,7 @@ impl StateLoss {
         &mut self,
         view: View,
         change: &Change<'_>,
-        initial: Option<&InitialValue>,
+        initial: Option<&InitialValue<'_>>,
     ) {
         let segments = change.path.list_segments();
         let (mut parent, mut field_count) = (initial, 0);

@@ -8,7 +8,7 @@ use serde_json::value::RawValue;
 
 use super::{
     comparison::Declarations,
-    json::{Node, PathHash, Segment, compute_hash, parse_node, visit_values},
+    json::{Node, PathHash, Segment, compute_hash, get_address_range, parse_node, visit_values},
 };
 
 /// The hashes of a value with and without the order of its arrays.
@@ -17,7 +17,7 @@ type Hashes = [u64; 2];
 /// Another order of an array's elements.
 pub struct Permutation {
     /// The index afterward of each element.
-    pub new_indexes: Vec<usize>,
+    pub new_indexes: Vec<u32>,
     /// Whether other orders within the elements give the same text, as for `[[1,2],[2,1]]`.
     pub is_ambiguous: bool,
 }
@@ -28,10 +28,6 @@ pub struct PermutationSearch {
     /// The objects and arrays that are elements of nested arrays, by their address. An enclosing array's search
     /// has hashed them, so a deep state is not hashed again at each level.
     nested_hashes: HashMap<usize, Hashes>,
-}
-
-fn get_address(value: &RawValue) -> usize {
-    value.get().as_ptr().addr()
 }
 
 fn is_container(value: &RawValue) -> bool {
@@ -54,11 +50,13 @@ impl PermutationSearch {
         }
         let (root, mut shared_paths) = (PathHash::default(), None);
         let hashes = elements.each_ref().map(|side| {
-            Vec::from_iter(side.iter().enumerate().map(|(index, element)| {
+            let hashes = side.iter().enumerate().map(|(index, element)| {
                 let declarations = declarations.select_child(&Segment::Index(index));
                 if declarations.covers_value() {
                     return [0; 2];
-                } else if let Some(hashes) = self.nested_hashes.remove(&get_address(element)) {
+                } else if let Some(hashes) =
+                    self.nested_hashes.remove(&get_address_range(element).start)
+                {
                     return hashes;
                 }
                 let shared_paths = match is_container(element) {
@@ -68,10 +66,11 @@ impl PermutationSearch {
                     false => &HashSet::new(),
                 };
                 self.hash_shared_values(element, root, depth, &declarations, shared_paths)
-            }))
+            });
+            Vec::from_iter(hashes.zip(0..side.len() as u32))
         });
-        let new_indexes = pair_hashes(&hashes).filter(|indexes| !indexes.is_sorted())?;
-        let is_ambiguous = hashes[0].iter().zip(&hashes[1]).all(|(old, new)| old[1] == new[1]);
+        let is_ambiguous = hashes[0].iter().zip(&hashes[1]).all(|(old, new)| old.0[1] == new.0[1]);
+        let new_indexes = pair_hashes(hashes).filter(|indexes| !indexes.is_sorted())?;
         Some(Permutation { new_indexes, is_ambiguous })
     }
 
@@ -93,7 +92,7 @@ impl PermutationSearch {
                 let hashes =
                     self.hash_shared_values(child, path, depth + 1, &declarations, shared_paths);
                 if index.is_some() && is_container(child) {
-                    self.nested_hashes.insert(get_address(child), hashes);
+                    self.nested_hashes.insert(get_address_range(child).start, hashes);
                 }
                 sums[0] = sums[0].wrapping_add(compute_hash((path, index, hashes[0])));
                 sums[1] = sums[1].wrapping_add(compute_hash((path, hashes[1])));
@@ -125,25 +124,24 @@ fn collect_shared_paths(elements: &[Vec<&RawValue>; 2], depth: usize) -> HashSet
     &old_paths & &new_paths
 }
 
-/// Returns the index in `new` of each of `old`. Elements that differ in the order of their own arrays are paired
-/// only after the equal ones.
-fn pair_hashes([old, new]: &[Vec<Hashes>; 2]) -> Option<Vec<usize>> {
-    let (mut new_indexes, mut is_paired) = (vec![None; old.len()], vec![false; new.len()]);
+/// Takes the hashes and the index of each element, and returns the index in `new` of each of `old`. Elements that
+/// differ in the order of their own arrays are paired only after the equal ones. Sorts in place, which needs half
+/// the memory of a hash table.
+fn pair_hashes([mut old, mut new]: [Vec<(Hashes, u32)>; 2]) -> Option<Vec<u32>> {
+    let (mut new_indexes, mut is_paired) = (vec![0; old.len()], vec![false; new.len()]);
     for variant in 0..2 {
-        // The unpaired indexes with one hash form an ascending linked list.
-        let (mut first_indexes, mut next_indexes) = (HashMap::new(), vec![None; new.len()]);
-        for index in (0..new.len()).rev().filter(|index| !is_paired[*index]) {
-            next_indexes[index] = first_indexes.insert(new[index][variant], Some(index)).flatten();
+        for side in [&mut old, &mut new] {
+            side.sort_unstable_by_key(|(hashes, index)| (hashes[variant], *index));
         }
-        for (new_index, hashes) in
-            new_indexes.iter_mut().zip(old).filter(|(index, _)| index.is_none())
-        {
-            if let Some(first) = first_indexes.get_mut(&hashes[variant])
-                && let Some(index) = *first
-            {
-                (*new_index, *first, is_paired[index]) = (Some(index), next_indexes[index], true);
-            }
-        }
+        let mut candidates = new.iter().peekable();
+        old.retain(|(hashes, index)| {
+            while candidates.next_if(|(other, _)| other[variant] < hashes[variant]).is_some() {}
+            let counterpart = candidates.next_if(|(other, _)| other[variant] == hashes[variant]);
+            let Some((_, new_index)) = counterpart else { return true };
+            (new_indexes[*index as usize], is_paired[*new_index as usize]) = (*new_index, true);
+            false
+        });
+        new.retain(|(_, index)| !is_paired[*index as usize]);
     }
-    new_indexes.into_iter().collect()
+    old.is_empty().then_some(new_indexes)
 }

@@ -8,12 +8,12 @@ use serde_json::value::RawValue;
 
 use super::{
     comparison::Reordering,
-    json::{Node, PathHash, parse_node, sum_by_path},
+    json::{Node, PathHash, get_address_range, parse_node, sum_by_path},
 };
 
 /// Returns the range of `value` in `state`, with the whitespace before it, which can be a marker of the SDK.
 fn locate_value(state: &[u8], value: &RawValue) -> Range<usize> {
-    let start = value.get().as_ptr().addr() - state.as_ptr().addr();
+    let start = get_address_range(value).start - state.as_ptr().addr();
     state[..start].trim_ascii_end().len()..start + value.get().len()
 }
 

@@ -87,6 +87,24 @@ fn another_order_is_a_change_unless_the_source_shows_that_the_array_is_a_set() {
     }
 }
 
+#[test]
+fn a_rollback_removes_a_reordered_initial_value_only_if_it_is_a_set() {
+    let (swap_ids, swap_pair) = ("(call $swap (i32.const 8))", "(call $swap (i32.const 21))");
+    let target = build_view_module([["{}"; 2]; 3]);
+    for (export, apply_body, expected) in [
+        ("$export_set", swap_ids, "none"),
+        ("$export_list", swap_ids, "/ids"),
+        ("$export_set", &format!("{swap_ids} {swap_pair}"), "/pair"),
+        ("$export_set", "(i32.store8 (i32.const 8) (i32.const 55))", "/ids"),
+    ] {
+        let source = build_array_module("", export)
+            .replace("(param i32 i64 i64)", &format!("(param i32 i64 i64) {apply_body}"));
+        let paths =
+            list_required_paths(&mut start_workload(&source, ""), &target, true, LossCheck::Run);
+        assert_eq!(paths, expected, "{export} {apply_body}");
+    }
+}
+
 /// An export and an answer of `query`.
 type Views<'a> = [&'a str; 2];
 
@@ -167,6 +185,7 @@ fn a_removed_field_needs_a_declaration_unless_it_has_its_default() {
         (r#"{"a":1,"limit":0}"#, "{}", r#"{"a":1}"#, ["/limit", "/limit"]),
         // The source's import fills the field with another default.
         (r#"{"a":1,"limit":7}"#, r#"{"limit":7}"#, r#"{"a":1}"#, ["/limit", "none"]),
+        (r#"{"a":1,"limit":0}"#, r#"{"limit":0}"#, r#"{"a":1}"#, ["/limit", "none"]),
         (r#"{"a":1,"limit":500}"#, "{}", r#"{"a":1,"cap":0}"#, ["/limit", "/limit"]),
         (r#"{"a":1,"fee":0}"#, "{}", r#"{"a":1,"legacy":0}"#, ["none", "none"]),
         (r#"{"a":1,"fee":3}"#, "{}", r#"{"a":1}"#, ["/fee", "/fee"]),
@@ -222,6 +241,24 @@ fn a_changed_answer_needs_a_declaration_unless_the_source_restores_it() {
             );
         }
     }
+}
+
+#[test]
+fn the_dry_run_of_a_return_accepts_an_answer_that_lacks_only_the_markers_of_the_export() {
+    let [initial, before, after] =
+        ["{\"ids\":{}}", "{\"ids\":{\r\"7\":{\"a\":1,\"b\":0}}}", "{\"ids\":{\r\"7\":{\"a\":1}}}"]
+            .map(|export| [export.to_owned(), export.replace('\r', "")]);
+    let [initial, before, after] =
+        [&initial, &before, &after].map(|views| views.each_ref().map(String::as_str));
+    // The answer is one byte shorter than the export, also with its padding.
+    let [source, target] = [[initial, before, before], [initial, initial, after]].map(|views| {
+        build_view_module(views).replace("100)) (i32.const 100)", "100)) (i32.const 99)")
+    });
+    let mut workload = start_workload(&source, "");
+    assert_eq!(
+        list_required_paths(&mut workload, &target, true, LossCheck::RunWithAnswers),
+        "none"
+    );
 }
 
 /// Migrates a state with the digits `a` and `b` after `input`. Its export has only `a`. `query` emits
