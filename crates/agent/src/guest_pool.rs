@@ -143,13 +143,20 @@ impl GuestPool {
     }
 
     /// A thread that wakes up waits for one with a higher nice value, but not for one of the idle
-    /// class. That class can starve on a saturated machine, so only a large backlog gets it.
+    /// class. That class can starve on a saturated machine, so only a large backlog gets it. Bulk jobs beside live
+    /// ones, such as the restores for planned moves, get a quarter of a shared core.
     fn select_job_class(&self, key: FlowKey) -> JobClass {
         let long_flow = self.flows.get(&FlowKey { tier: Tier::Long, ..key });
         match key.tier {
             Tier::Restore => JobClass::Restore,
             _ if long_flow.is_some_and(|flow| flow.waiting.len() >= IDLE_CLASS_WAITER_COUNT) => {
                 JobClass::IdleGuest
+            }
+            Tier::Short
+                if key.priority == Priority::Bulk
+                    && self.flows.contains_key(&FlowKey { priority: Priority::Live, ..key }) =>
+            {
+                JobClass::LongGuest
             }
             Tier::Short => JobClass::Guest,
             Tier::Long => JobClass::LongGuest,

@@ -37,8 +37,10 @@ pub enum JobResult {
     Returned {
         job_id: u64,
         request: JobRequest,
-        /// Of a job that only folds, if there is a clock.
+        /// `None` without a clock.
         cpu_time: Option<Duration>,
+        /// Whether the job did nothing but fold.
+        is_fold: bool,
         result: Result<(Box<WorkloadInstance>, FoldCost, Option<InputRun>), RuntimeError>,
     },
     Encoded(EncodedSnapshot),
@@ -60,6 +62,8 @@ pub struct Host {
     pub read_cpu_time: Option<fn() -> Duration>,
     /// Since the start. It replaces the process's CPU time in a simulation.
     pub estimated_fold_time: Duration,
+    /// Since the start: the CPU time of the jobs that processed no new input.
+    pub recovery_cpu_time: Duration,
     pub fold_time_meter: FoldTimeMeter,
     /// Since the last tick.
     pub input_count: u64,
@@ -107,6 +111,7 @@ impl Host {
             metrics,
             read_cpu_time: None,
             estimated_fold_time: Duration::ZERO,
+            recovery_cpu_time: Duration::ZERO,
             fold_time_meter: FoldTimeMeter::default(),
             input_count: 0,
             loop_time: LoopTime::default(),

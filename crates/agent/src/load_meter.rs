@@ -25,6 +25,8 @@ const REPORTED_CHANGE_PERMILLE: u32 = 100;
 pub struct LoadSample {
     pub process_cpu_time: Duration,
     pub loop_cpu_time: Duration,
+    /// Of the jobs that processed no new input.
+    pub recovery_cpu_time: Duration,
     /// What the live waiting inputs are expected to need.
     pub waiting_cpu_time: Duration,
 }
@@ -35,6 +37,7 @@ pub struct LoadMeter {
     capacity: f64,
     busy_rate: f64,
     loop_rate: f64,
+    recovery_rate: f64,
     /// The growth of the waiting work.
     backlog_rate: f64,
     previous: Option<(MonotonicTime, LoadSample)>,
@@ -51,6 +54,7 @@ impl LoadMeter {
             capacity: core_count.into(),
             busy_rate: 0.0,
             loop_rate: 0.0,
+            recovery_rate: 0.0,
             backlog_rate: 0.0,
             previous: None,
             has_idle_core: true,
@@ -86,6 +90,7 @@ impl LoadMeter {
             capacity_millicores: (self.capacity * 1e3).round() as u32,
             busy_millicores: (self.busy_rate * 1e3).round() as u32,
             utilization_permille: (utilization.max(self.loop_rate) * 1e3).round() as u32,
+            recovery_permille: (self.recovery_rate / self.capacity * 1e3).round() as u32,
             queue_delay_us: (sample.waiting_cpu_time.as_secs_f64() / self.capacity * 1e6) as u32,
             ..AgentLoad::default()
         }
@@ -109,6 +114,8 @@ impl LoadMeter {
         for (average, rate) in [
             (&mut self.busy_rate, busy_rate),
             (&mut self.loop_rate, get_rate(|sample| sample.loop_cpu_time)),
+            // A job counts at its end, also if it spans many samples.
+            (&mut self.recovery_rate, get_rate(|sample| sample.recovery_cpu_time).min(busy_rate)),
             (&mut self.backlog_rate, get_rate(|sample| sample.waiting_cpu_time)),
         ] {
             smooth_value(average, rate, LOAD_SMOOTHING_TIME);

@@ -294,6 +294,7 @@ impl Agent {
             process_cpu_time: (self.read_process_cpu_time)
                 .map_or(self.host.estimated_fold_time, |read_cpu_time| read_cpu_time()),
             loop_cpu_time: self.iteration_meter.get_cpu_time(),
+            recovery_cpu_time: self.host.recovery_cpu_time,
             waiting_cpu_time: waiting.cpu_time,
         };
         let load = AgentLoad {

@@ -61,13 +61,13 @@ impl Slot {
         self.instance = InstanceState::InJob { job_id, end, ready_point: self.get_ready_point() };
         self.account_bytes(scope);
         scope.host.guest_pool.record_start(scope.now, request);
-        let is_measured = std::mem::take(&mut self.load.is_job_measured);
-        let clock = scope.host.read_cpu_time.filter(|_| is_measured);
+        let is_fold = std::mem::take(&mut self.load.is_job_measured);
+        let clock = scope.host.read_cpu_time;
         scope.host.spawn_guest_job(request.flow, move || {
             let measurement = clock.map(|read_cpu_time| (read_cpu_time, read_cpu_time()));
             let result = job();
             let cpu_time = measurement.map(|(read_cpu_time, start)| read_cpu_time() - start);
-            let result = JobResult::Returned { job_id, request, result, cpu_time };
+            let result = JobResult::Returned { job_id, request, result, cpu_time, is_fold };
             Completion::Workload { shard, workload, result }
         });
     }
@@ -76,11 +76,14 @@ impl Slot {
         match (result, &self.instance) {
             (JobResult::Encoded(snapshot), _) => self.upload_snapshot(scope, snapshot),
             (
-                JobResult::Returned { job_id, result, cpu_time, .. },
+                JobResult::Returned { job_id, result, cpu_time, is_fold, .. },
                 InstanceState::InJob { job_id: expected_id, ready_point, .. },
             ) if job_id == *expected_id => {
                 let ready_point = *ready_point;
                 let result = result.map(|(instance, cost, run)| {
+                    if !is_fold || instance.get_point() <= self.committed {
+                        scope.host.recovery_cpu_time += cpu_time.unwrap_or_default();
+                    }
                     // A busy standby is always one job behind the committed position.
                     if run.is_some() && instance.get_point() >= ready_point {
                         self.send_ready_notice(scope);
@@ -92,7 +95,7 @@ impl Slot {
                     run.into_iter().for_each(|run| self.inputs.insert_run(run));
                     cost
                 });
-                self.record_fold(scope, result, cpu_time);
+                self.record_fold(scope, result, cpu_time.filter(|_| is_fold));
             }
             (JobResult::Returned { result, .. }, _) => {
                 scope.host.discarded_instances.extend(result.map(|(instance, ..)| *instance))

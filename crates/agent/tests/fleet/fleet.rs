@@ -26,9 +26,10 @@ const APP: AppId = AppId(0);
 const EXPENSIVE_INPUT_US: u32 = 40;
 const MIN_RESTORE_US: f64 = 250.0;
 const RESTORED_BYTES_PER_US: f64 = 400.0;
-/// A longer restore runs at a low priority, and gets this much time beside each input.
+/// A longer restore has its own thread.
 const MAX_SHORT_RESTORE_US: f64 = 20_000.0;
-const LONG_RESTORE_SLICE_US: f64 = 180.0;
+/// The restore for a planned move has a low priority, and gets this much time beside each input.
+const RESTORE_SLICE_US: f64 = 180.0;
 const JOB_QUANTUM_US: f64 = 10_000.0;
 const LOG_LATENCY_MS: u32 = 8;
 const HANDOVER_LATENCY_MS: u32 = 5;
@@ -59,6 +60,7 @@ pub struct Agent {
     meter: LoadMeter,
     next_tick_ms: u32,
     cpu_us: f64,
+    recovery_us: f64,
     /// The CPU time that is left in this millisecond. It is negative during a longer input.
     credit_us: f64,
     /// The keys with waiting inputs. It also has keys that have left.
@@ -118,6 +120,8 @@ pub struct Fleet {
     pub traffic: Traffic,
     /// By key.
     pub state_bytes: Vec<f64>,
+    /// What each restore costs beyond the planner's estimate.
+    pub replay_us: f64,
     /// Its inputs are in no outcome.
     pub ignored_key: Option<usize>,
     pub now_ms: u32,
@@ -172,6 +176,7 @@ impl Fleet {
             agents: Vec::new(),
             traffic: Traffic::new(seed, 1.0),
             state_bytes: vec![100e3; KEY_COUNT],
+            replay_us: 0.0,
             ignored_key: None,
             now_ms: 0,
             map,
@@ -198,6 +203,7 @@ impl Fleet {
                 meter: LoadMeter::new(1),
                 next_tick_ms: 0,
                 cpu_us: 0.0,
+                recovery_us: 0.0,
                 credit_us: 0.0,
                 run_queue: VecDeque::new(),
                 quantum_us: 0.0,
@@ -352,7 +358,7 @@ impl Fleet {
                 self.set_owner(key, agent, true);
             } else if next_owner != Some(agent) {
                 self.workloads[key].next_owner = Some(agent);
-                let restore_us = compute_restore_us(self.state_bytes[key]);
+                let restore_us = compute_restore_us(self.state_bytes[key]) + self.replay_us;
                 self.agents[agent].restore_queues[usize::from(restore_us > MAX_SHORT_RESTORE_US)]
                     .push_back((key, restore_us + self.traffic.input_us[key]));
             }
@@ -382,17 +388,16 @@ impl Fleet {
         agent.credit_us += 1e3;
         while agent.credit_us > 0.0 {
             let mut work_us = 0.0;
-            for (queue, slice_us) in
-                agent.restore_queues.iter_mut().zip([1e3, LONG_RESTORE_SLICE_US])
-            {
+            for queue in &mut agent.restore_queues {
                 let Some((_, remaining_us)) = queue.front_mut() else { continue };
-                work_us += remaining_us.min(slice_us);
-                *remaining_us -= slice_us;
+                work_us += remaining_us.min(RESTORE_SLICE_US);
+                *remaining_us -= RESTORE_SLICE_US;
                 if let Some((key, _)) = queue.pop_front_if(|(_, remaining_us)| *remaining_us <= 0.0)
                 {
                     self.handovers.push_back((self.now_ms + HANDOVER_LATENCY_MS, key, index));
                 }
             }
+            agent.recovery_us += work_us / agent.speed;
             while agent
                 .run_queue
                 .pop_front_if(|key| self.workloads[*key].queued_on != Some(index))
@@ -403,7 +408,9 @@ impl Fleet {
                 let arrival_ms = workload.inputs.pop_front().expect("a queued key has an input");
                 work_us += input_us + INPUT_OVERHEAD_US;
                 if std::mem::take(&mut workload.needs_restore) {
-                    work_us += compute_restore_us(self.state_bytes[key]);
+                    let restore_us = compute_restore_us(self.state_bytes[key]) + self.replay_us;
+                    work_us += restore_us;
+                    agent.recovery_us += restore_us / agent.speed;
                 }
                 if Some(key) != self.ignored_key {
                     let outcome = &mut self.outcomes[arrival_ms as usize / 1000];
@@ -449,6 +456,7 @@ impl Fleet {
         let sample = LoadSample {
             process_cpu_time: Duration::from_micros(agent.cpu_us as u64),
             loop_cpu_time: Duration::ZERO,
+            recovery_cpu_time: Duration::from_micros(agent.recovery_us as u64),
             waiting_cpu_time: Duration::from_micros((waiting_us / agent.speed) as u64),
         };
         let shard_count = agent.ports.len() as u16;

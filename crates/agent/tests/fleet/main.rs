@@ -108,6 +108,17 @@ fn relieves_an_agent_that_loses_cpu_time_and_one_whose_core_slows_down() {
 }
 
 #[test]
+fn recovers_from_an_overload_although_moves_cost_more_than_expected() {
+    let mut fleet = start_fleet(0.7);
+    fleet.replay_us = 8_000.0;
+    fleet.traffic.rate_factor = 1.6;
+    fleet.run_for(2000);
+    fleet.traffic.rate_factor = 1.0;
+    fleet.run_for(6000);
+    check_outcome(&mut fleet, 8..20, 0.999);
+}
+
+#[test]
 fn carries_a_freeze_and_its_end() {
     let mut fleet = start_fleet(0.7);
     fleet.agents[0].state = AgentState::Frozen { since_ms: fleet.now_ms };

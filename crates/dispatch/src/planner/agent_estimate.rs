@@ -16,6 +16,8 @@ const DRAIN_TIME: Duration = Duration::from_millis(200);
 const MAX_QUEUE_LEVEL: f32 = 0.5;
 /// A queue this long need not grow to be an overload.
 const STANDING_QUEUE_DELAY_US: u32 = 40_000;
+/// From this level, restores can explain a queue, which then ends with them.
+const MIN_RECOVERY_LEVEL: f32 = 0.2;
 /// The time for a handover and for a sample that shows it.
 const HANDOVER_TIME: Duration = Duration::from_millis(45);
 /// An agent that has filled this share of its memory budget takes no workload that another can take.
@@ -52,7 +54,7 @@ impl AgentEstimate {
         let get_weight = |time: Duration| duration.div_duration_f32(time + duration / 2).min(1.0);
         self.previous_queue_delay_us = std::mem::replace(&mut self.load, load).queue_delay_us;
         self.unreported_level *= 1.0 - get_weight(LOAD_SMOOTHING_TIME);
-        let level = self.get_recent_level().min(1.0 + MAX_QUEUE_LEVEL);
+        let level = self.get_demand_level().min(1.0 + MAX_QUEUE_LEVEL);
         self.settled_level += (level - self.settled_level) * get_weight(SETTLING_TIME);
     }
 
@@ -88,6 +90,19 @@ impl AgentEstimate {
         (self.load.utilization_permille as f32 / 1e3 + self.unreported_level).max(0.0)
     }
 
+    /// Returns the level without the work that moves cause, which must not cause further moves.
+    pub fn get_demand_level(&self) -> f32 {
+        (self.get_recent_level() - self.get_recovery_level()).max(0.0)
+    }
+
+    fn is_recovering(&self) -> bool {
+        self.get_recovery_level() >= MIN_RECOVERY_LEVEL
+    }
+
+    pub fn get_recovery_level(&self) -> f32 {
+        self.load.recovery_permille as f32 / 1e3
+    }
+
     pub fn get_settled_level(&self) -> f32 {
         self.settled_level
     }
@@ -102,6 +117,7 @@ impl AgentEstimate {
     pub fn is_overloaded(&self) -> bool {
         let (previous_us, delay_us) = (self.previous_queue_delay_us, self.load.queue_delay_us);
         previous_us >= URGENT_QUEUE_DELAY_US
+            && (!self.is_recovering() || self.get_demand_level() >= 1.0)
             && delay_us >= previous_us.min(STANDING_QUEUE_DELAY_US)
             && self.relieved_at.is_none_or(|time| time + HANDOVER_TIME <= self.reported_at)
     }

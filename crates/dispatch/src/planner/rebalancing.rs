@@ -1,10 +1,13 @@
 //! Moves buckets from busy and unfit agents to those with room.
 
-use std::collections::BTreeMap;
+use std::{collections::BTreeMap, time::Duration};
 
 use tailfold_protocol::{MonotonicTime, agent::LOAD_SMOOTHING_TIME};
 
-use super::{AgentIndex, Application, Fitness, Fleet, PLANNING_INTERVAL, Planner, buckets::Bucket};
+use super::{
+    AgentIndex, Application, Fitness, Fleet, PLANNING_INTERVAL, Planner,
+    agent_estimate::AgentEstimate, buckets::Bucket,
+};
 
 /// Below these levels an agent's queue is short, and a move gains nothing. A move of a cheap application
 /// also costs frames.
@@ -14,12 +17,18 @@ const MIN_CHEAP_SOURCE_LEVEL: f32 = 0.75;
 const MIN_LEVEL_GAP: f32 = 0.06;
 const MAX_LEVEL_GAP: f32 = 0.2;
 /// A bucket moves only if it asks for more CPU time in this many seconds than its move takes.
-const PAYBACK_S: f32 = 10.0;
+const PAYBACK_S: f32 = 4.0;
+/// The time over which the restores of returning buckets count.
+const RETURN_HORIZON_S: f32 = 10.0;
+/// What each move costs besides, if the shard's agents did nothing but restore.
+const FULL_RECOVERY_SURCHARGE_S: f32 = 0.4;
 const WORKLOAD_MOVE_S: f32 = 0.001;
 const MOVED_BYTES_PER_S: f32 = 200e6;
 /// A longer restore runs at a low priority, so it takes little from the new agent's inputs. It gets about
 /// [`RESTORE_CPU_SHARE`], and the agent receives no second one meanwhile.
 const LONG_MOVE_S: f32 = 0.04;
+/// A bucket stays this long after a move, so that a wrong estimate cannot pass it around.
+const MIN_STAY: Duration = Duration::from_millis(500);
 const MAX_MOVE_CORES: f32 = 0.1;
 const RESTORE_CPU_SHARE: f32 = 0.3;
 /// A bucket above this level would overload another agent as well, so its neighbors move instead. It
@@ -95,7 +104,7 @@ struct Candidate {
     bucket_index: usize,
     cores: f32,
     move_s: f32,
-    /// That a workload has an input within [`PAYBACK_S`]. It moves at its next one.
+    /// That a workload has an input within [`RETURN_HORIZON_S`]. It moves at its next one.
     move_probability: f32,
     /// What the move adds to the new agent at first.
     move_cores: f32,
@@ -180,7 +189,7 @@ impl Application {
                 let rate = table.demand.estimate_rate(index);
                 let cores = rate * table.demand.estimate_input_s(index, input_ns);
                 let workload_rate = rate / table.workloads_per_bucket;
-                let move_probability = (workload_rate * PAYBACK_S).min(1.0);
+                let move_probability = (workload_rate * RETURN_HORIZON_S).min(1.0);
                 let move_rate = workload_rate.min(1.0 / LOAD_SMOOTHING_TIME.as_secs_f32());
                 let move_cores = (move_s * move_rate).min(MAX_MOVE_CORES);
                 let bucket_index = index;
@@ -319,8 +328,8 @@ impl Planner {
             .filter_map(|(agent, estimate)| {
                 let is_urgent = estimate.is_overloaded();
                 let level = match is_urgent {
-                    true => estimate.get_recent_level().max(1.0) + estimate.get_queue_level(),
-                    false => estimate.get_recent_level().min(estimate.get_settled_level()),
+                    true => estimate.get_demand_level().max(1.0) + estimate.get_queue_level(),
+                    false => estimate.get_demand_level().min(estimate.get_settled_level()),
                 };
                 (is_urgent || (is_round && level > min_level.max(MIN_EXPENSIVE_SOURCE_LEVEL)))
                     .then_some((*agent, Source { level, is_urgent, candidates: Vec::new() }))
@@ -381,7 +390,11 @@ impl Planner {
         });
         // The agent's other leaders move the same fraction of their buckets.
         let mut remaining_cores = own_cores * (level - mean_level) / level;
-        candidates.retain(|candidate| candidate.cores * PAYBACK_S > candidate.move_s);
+        // Restores that already take much time show that moves cost more than their estimate.
+        let recovery_levels = self.fleet.estimates.values().map(AgentEstimate::get_recovery_level);
+        let recovery_level = recovery_levels.sum::<f32>() / self.fleet.estimates.len() as f32;
+        let surcharge_s = recovery_level * FULL_RECOVERY_SURCHARGE_S;
+        candidates.retain(|candidate| candidate.cores * PAYBACK_S > candidate.move_s + surcharge_s);
         sort_by_gain(&mut candidates);
 
         let mut moved_cores = 0.0;
@@ -393,7 +406,7 @@ impl Planner {
                 let new_level =
                     target.level + (candidate.cores + candidate.move_cores) / target.capacity_cores;
                 let is_better = new_level < source_level - gap / 2.0
-                    && (new_level < MAX_TARGET_LEVEL || is_large)
+                    && (if is_large { target.level } else { new_level }) < MAX_TARGET_LEVEL
                     && (candidate.move_s < LONG_MOVE_S || target.restored_at <= now)
                     && (!is_dominant
                         || target.capacity_cores > capacity_cores * DOMINANT_CAPACITY_FACTOR);
@@ -408,12 +421,13 @@ impl Planner {
                 candidate.cores + candidate.move_cores,
                 leader_count,
             );
+            planner.get_bucket_mut(candidate).moved_at = now + MIN_STAY;
             if candidate.move_s >= LONG_MOVE_S {
                 let estimate = planner.fleet.estimates.get_mut(&target.agent);
                 let estimate = estimate.expect("a target has an estimate");
                 estimate.add_restore(now, candidate.move_s / RESTORE_CPU_SHARE);
                 target.restored_at = estimate.restored_at;
-                planner.get_bucket_mut(candidate).moved_at = target.restored_at;
+                planner.get_bucket_mut(candidate).moved_at = target.restored_at + MIN_STAY;
             }
             planner.get_bucket_mut(candidate).set_agent(target.agent);
             moved_cores += candidate.cores;

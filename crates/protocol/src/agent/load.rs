@@ -26,6 +26,8 @@ pub struct AgentLoad {
     /// The busy time plus the growth of the waiting work, in thousandths of the capacity, or the
     /// event loop's share of its core if that is higher. It exceeds 1000 in an overload.
     pub utilization_permille: u32,
+    /// The part of the utilization that restores, replays, standbys and migrations take.
+    pub recovery_permille: u32,
     /// The time that its live waiting inputs need at its capacity. 0 if a core was idle in the last
     /// sample, because the inputs then wait for something else.
     pub queue_delay_us: u32,
