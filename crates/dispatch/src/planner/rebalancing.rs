@@ -21,7 +21,7 @@ const PAYBACK_S: f32 = 4.0;
 /// The time over which the restores of returning buckets count.
 const RETURN_HORIZON_S: f32 = 10.0;
 /// What each move costs besides, if the shard's agents did nothing but restore.
-const FULL_RECOVERY_SURCHARGE_S: f32 = 0.4;
+const FULL_RECOVERY_SURCHARGE_S: f32 = 0.2;
 const WORKLOAD_MOVE_S: f32 = 0.001;
 const MOVED_BYTES_PER_S: f32 = 200e6;
 /// A longer restore runs at a low priority, so it takes little from the new agent's inputs. It gets about
