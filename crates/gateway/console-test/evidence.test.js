@@ -6,9 +6,10 @@ import { readFileSync } from "node:fs";
 import { before, test } from "node:test";
 import { checkLayout, clickButton, cluster, downloadFile, openBrowser, page, sendRequest, signIn, startCluster, waitForText, waitUntil } from "./fixture.js";
 
-/** Deploys a guest whose `query` emits `state`, and whose other imports and exports are `fields`. */
+/** Deploys a guest whose `query` emits `state`, and whose other imports and exports are `fields`.
+ * The default gas would let an endless loop run for a minute on a busy host. */
 function deployGuest(app, state, fields = '(func (export "apply") (param i32 i64 i64))') {
-  return sendRequest("PUT", `/v1/apps/${app}`, `(module (import "tailfold" "emit" (func $emit (param i32 i32)))
+  return sendRequest("PUT", `/v1/apps/${app}?gas_per_input=1000000`, `(module (import "tailfold" "emit" (func $emit (param i32 i32)))
     ${fields} (memory (export "memory") 1) (data (i32.const 0) ${JSON.stringify(state)})
     (func (export "query") (param i32) (call $emit (i32.const 0) (i32.const ${Buffer.byteLength(state)}))))`);
 }
@@ -124,7 +125,7 @@ test("lists each timer that faulted before one input, and finds it", async () =>
 
 /** Deploys a guest whose state is its last input, which it also emits. */
 function deployEcho(app) {
-  return sendRequest("PUT", `/v1/apps/${app}`, `(module
+  return sendRequest("PUT", `/v1/apps/${app}?gas_per_input=1000000`, `(module
     (import "tailfold" "emit" (func $emit (param i32 i32))) (import "tailfold" "read" (func $read (param i32)))
     (memory (export "memory") 20) (data (i32.const 0) "0") (global $length (mut i32) (i32.const 1))
     (func $query (export "query") (param i32) (call $emit (i32.const 0) (global.get $length)))
