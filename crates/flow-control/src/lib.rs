@@ -5,6 +5,7 @@
 
 mod fair_queue;
 mod memory_shares;
+mod record_window;
 mod shares;
 mod work;
 
@@ -12,6 +13,7 @@ use std::num::NonZeroU64;
 
 pub use fair_queue::FairQueue;
 pub use memory_shares::{ApplicationCharges, MemoryShares};
+pub use record_window::{LARGE_RECORD_BYTES, RecordWindow, WindowCharge};
 use serde::{Deserialize, Deserializer, de::Error};
 pub use shares::Shares;
 use tailfold_protocol::{AppId, memory::MemoryBudget};
@@ -69,13 +71,21 @@ pub struct Isolation {
     pub tables: MemoryShares,
     /// For outboxes, sessions, consumer groups, and the inputs and steps that wait for an entry.
     pub buffers: MemoryShares,
+    pub large_records: RecordWindow,
 }
 
 impl Isolation {
     pub fn new(config: IsolationConfig, memory: MemoryBudget) -> Self {
         let [tables, buffers] = [TABLE_MEMORY_PERCENT, BUFFER_MEMORY_PERCENT]
             .map(|percent| MemoryShares::new(memory.create_share(percent)));
-        Self { config, shares: Shares::new(&config), memory, tables, buffers }
+        Self {
+            config,
+            shares: Shares::new(&config),
+            memory,
+            tables,
+            buffers,
+            large_records: RecordWindow::default(),
+        }
     }
 
     /// While this is true, each tenant gets only the memory that it needs to make progress.

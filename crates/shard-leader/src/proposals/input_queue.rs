@@ -10,7 +10,9 @@ use std::{
 };
 
 use hashbrown::HashSet;
-use tailfold_flow_control::{FairQueue, Isolation, Shares, Tenant, WorkClass, WorkSize};
+use tailfold_flow_control::{
+    FairQueue, Isolation, LARGE_RECORD_BYTES, Shares, Tenant, WindowCharge, WorkClass, WorkSize,
+};
 use tailfold_protocol::{
     AppId, ConnectionId, Digest, Error, MonotonicTime, ProducerId,
     kafka::{KafkaCommand, StreamId},
@@ -53,6 +55,9 @@ pub struct QueuedInputs {
     /// The number of inputs that count against an application's credit, which messages do not.
     pub input_count: Option<(AppId, u64)>,
     pub size: WorkSize,
+    pub has_large_records: bool,
+    /// For large records, from when they leave the queue.
+    pub window_charge: Option<WindowCharge>,
     queued_at: MonotonicTime,
     key_fingerprints: Vec<u64>,
     lookup: KeyLookup,
@@ -127,6 +132,9 @@ impl QueuedInputs {
             requester,
             tenant,
             input_count: app.map(|app| (app, record_count as u64)),
+            has_large_records: record_count > 0
+                && size.size_bytes >= record_count * LARGE_RECORD_BYTES,
+            window_charge: None,
             size,
             queued_at,
             key_fingerprints,
@@ -268,13 +276,13 @@ impl InputQueue {
         &mut self,
         now: MonotonicTime,
         shares: &Shares,
-        is_admitted: impl Fn(Tenant) -> bool,
+        is_admitted: impl Fn(Tenant, &QueuedInputs) -> bool,
     ) -> Option<QueuedInputs> {
         if let Some(append) = self.released.pop_front() {
             self.subtract_held_bytes(&append);
             return Some(append);
         }
-        let (_, append, _) = self.queue.pop(now, shares, |tenant, _| is_admitted(tenant))?;
+        let (_, append, _) = self.queue.pop(now, shares, is_admitted)?;
         self.producers.remove_append(&append);
         Some(append)
     }

@@ -30,7 +30,7 @@ fn apply_proposed(shard: &mut TestShard, commands: Vec<Command>) -> Vec<bool> {
 fn take_appends(shard: &TestShard, queue: &mut InputQueue) -> Vec<Command> {
     let (shares, mut commands) = (Isolation::default().shares, Vec::new());
     queue.collect_searches(|_, error| panic!("{error}"));
-    while let Some(append) = queue.pop(MonotonicTime(0), &shares, |_| true) {
+    while let Some(append) = queue.pop(MonotonicTime(0), &shares, |_, _| true) {
         let checked = queue.check_keys(&shard.state, &shard.store, append);
         commands.extend(checked.map(QueuedInputs::into_command));
     }

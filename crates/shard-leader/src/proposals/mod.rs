@@ -20,7 +20,7 @@ use std::{
 };
 
 use bytes::Bytes;
-use tailfold_flow_control::{Isolation, Tenant, WorkClass};
+use tailfold_flow_control::{Isolation, Tenant, WindowCharge, WorkClass};
 use tailfold_protocol::{
     AppId, ConnectionId, Digest, Error, MonotonicTime, Timestamp, WorkloadIndex,
     codec::{encode_into, encode_into_in, write_version_marker},
@@ -68,6 +68,7 @@ struct UnappliedEntry {
     logged: Bytes,
     uncompressed: Bytes,
     input_counts: Vec<(AppId, u64)>,
+    window_charges: Vec<WindowCharge>,
 }
 
 /// The content of the entry that is being built.
@@ -75,6 +76,7 @@ struct UnappliedEntry {
 struct EntryContent {
     commands: Vec<Command>,
     input_counts: Vec<(AppId, u64)>,
+    window_charges: Vec<WindowCharge>,
     /// Whether more commands can be ready than a budget allowed.
     is_full: bool,
 }
@@ -87,6 +89,8 @@ pub struct Proposals {
     proposed_waiters: VecDeque<Waiter>,
     pub(super) speculative_inputs: SpeculativeInputs,
     unapplied_entries: VecDeque<UnappliedEntry>,
+    /// Of the entries that were applied since the last attempt to propose.
+    applied_charges: Vec<WindowCharge>,
     /// Includes the entry that is being built.
     unapplied_input_counts: BTreeMap<AppId, u64>,
     /// The next multiple of the proposal interval.
@@ -107,6 +111,7 @@ impl Proposals {
             proposed_waiters: VecDeque::new(),
             speculative_inputs: SpeculativeInputs::default(),
             unapplied_entries: VecDeque::new(),
+            applied_charges: Vec::new(),
             unapplied_input_counts: BTreeMap::new(),
             due_at: MonotonicTime::default(),
             are_steps_due: false,
@@ -221,6 +226,7 @@ impl Proposals {
             for (app, count) in entry.input_counts {
                 *self.unapplied_input_counts.entry(app).or_default() -= count;
             }
+            self.applied_charges.extend(entry.window_charges);
             self.inputs.record_applied_entry();
         }
     }
@@ -249,6 +255,7 @@ impl Proposals {
         credit: &Credit<'_>,
     ) -> Option<MonotonicTime> {
         let now = context.now.monotonic;
+        self.applied_charges.drain(..).for_each(|charge| charge.record_commit(now));
         let interval = context.consensus.get_proposal_interval();
         // An append that waited for a file search was due when the search started.
         let has_overdue_append =
@@ -268,7 +275,12 @@ impl Proposals {
             let mut content = self.take_control_commands();
             content.is_full |= self.agent_queue.take_commands(credit, &mut content.commands);
             if is_due {
-                self.take_inputs(store, credit, &mut content);
+                self.take_inputs(
+                    store,
+                    credit,
+                    context.consensus.get_commit_latency(),
+                    &mut content,
+                );
             }
             self.inputs.start_searches(now, &self.isolation.shares, &**context.executor);
             if !content.commands.is_empty() {
@@ -280,6 +292,7 @@ impl Proposals {
                     logged,
                     uncompressed,
                     input_counts,
+                    window_charges: content.window_charges,
                 });
                 self.inputs.record_proposed_entry();
             }
@@ -304,19 +317,32 @@ impl Proposals {
         content
     }
 
-    fn take_inputs(&mut self, store: &GroupStore, credit: &Credit<'_>, content: &mut EntryContent) {
+    fn take_inputs(
+        &mut self,
+        store: &GroupStore,
+        credit: &Credit<'_>,
+        commit_latency: Duration,
+        content: &mut EntryContent,
+    ) {
+        let window = &self.isolation.large_records;
         let mut examined_bytes = 0;
         while examined_bytes < ENTRY_BUDGET_BYTES {
-            let is_admitted = |tenant: Tenant| {
+            let is_admitted = |tenant: Tenant, inputs: &QueuedInputs| {
                 let unapplied = tenant.app.and_then(|app| self.unapplied_input_counts.get(&app));
                 credit.admits_inputs(tenant, unapplied.copied().unwrap_or(0))
+                    && (!inputs.has_large_records || window.has_room(credit.now))
             };
-            let Some(inputs) = self.inputs.pop(credit.now, &self.isolation.shares, is_admitted)
+            let Some(mut inputs) = self.inputs.pop(credit.now, &self.isolation.shares, is_admitted)
             else {
                 return;
             };
             examined_bytes += inputs.size.size_bytes;
-            if let Some(inputs) = self.inputs.check_keys(credit.state, store, inputs) {
+            if inputs.has_large_records && inputs.window_charge.is_none() {
+                inputs.window_charge =
+                    Some(window.charge_command(credit.now, inputs.size.size_bytes, commit_latency));
+            }
+            if let Some(mut inputs) = self.inputs.check_keys(credit.state, store, inputs) {
+                content.window_charges.extend(inputs.window_charge.take());
                 if let Some((app, count)) = inputs.input_count {
                     *self.unapplied_input_counts.entry(app).or_default() += count;
                     content.input_counts.push((app, count));
