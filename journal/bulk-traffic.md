@@ -56,12 +56,26 @@ that it could have handed over. Serving the substituted leaderships first, acros
 | `transfer_bytes_per_second` | No default, but still accepted | Existing configurations keep working, and a shared link can need a cap |
 | `scrub_bytes_per_second` | Kept as an upper limit | A scrub never ends, and its requests to the archive cost money |
 
+## A burst of large records
+
+A window for each link would not help, because other applications' inputs wait behind the burst in the same shard's log. The leader
+must admit less, and before any delay shows, since the whole burst arrives within milliseconds. Records of 16 KiB or more therefore
+have a window for the whole node, which starts small and holds what has recently committed.
+
+One application appended 150 records of 200 KB at once, on links of 50 Mbit/s, while another made calls. Debug builds on a busy machine:
+
+| | Runs | The other application's longest call | Suspicions of leaders | The burst took |
+|---|---|---|---|---|
+| No window | 1 | 6.4 s | 54 | 7.9 s |
+| The window | 3 | 1.7 to 1.9 s | 0 to 4 | 5.6 to 6.8 s |
+
+Nine calls in ten took at most 0.6 s. The cause of the longest ones was not found.
+
 ## What remains
 
 - **Agents' restores are outside the budget.** They are the difference between the last two rows: 0.75 s after the frozen agents
   resumed, the leaders' links were full for 2.7 s while the budget was near zero.
-- **A burst of live traffic** on a slow link still delays other applications. A window for each link would not help, because their
-  inputs wait behind the burst in the same shard's log. The leader must admit less: a window of uncommitted bytes for the whole node,
-  sized by what committed in the last 250 ms, which small commands bypass. It was not built.
+- **The steps that send a burst of messages** are outside the window for large records. Steps with large deltas would count too, and
+  a window that is too small for them would collapse the main job, which was not measured. Small records have no window either.
 - Merges and the backup's uploads are outside the budget. An archived part of 8 MiB travels at full speed.
 - A receiver paces the pieces that it requests, but only a window limits the entries that a leader sends to it.
