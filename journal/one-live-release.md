@@ -27,6 +27,7 @@ an unreachable old node, so the lanes' refusal stays.
   restores one, as a shard does after an override.
 - The fixtures of 0.1 to 0.4 were written by killed single nodes. `check-upgrade.py` adds three log nodes of 0.4 that are killed under load
   in versions 2 and 3.
+- The refusal and that full stop were also run once each with the executables of 0.1, 0.2 and 0.3, and passed. The CI does not build those.
 - The generator of the encoding samples had not been kept. It is now in the repository.
 
 **What remains.** `consensus/src/generations.rs` stays, because a mark that release 0.1 left on another host still needs it after a full
