@@ -28,13 +28,14 @@ has read its backup.
 Waiting for the pipe to drain proved only that the reader had the bytes. `| jq` also loses its buffer when it is killed, so the ambiguous use
 was every pipe, and it is refused. A command for each batch costs a process, and batches grow to 4 MiB when it is slow.
 
-Not built: giving the command a seekable file and checking its offset, which would catch `head`. A command that opens `/dev/stdin` again
-leaves the offset at 0, and would be refused after it had processed the batch.
+The exit status alone did not suffice: a model's independent test found that `-- head -1` skipped the rest of any batch that fitted into the pipe.
+The last line is therefore written only to an empty pipe, and must be read. A seekable file's offset would also catch `head`, but a command
+that opens `/dev/stdin` again leaves it at 0, and would be refused after it had processed the batch.
 
 ## Base64
 
-An unpadded line can continue at any width. Refusing all of them would stop a third of all records, so `--format base64` refuses the widths
-of common encoders, 60 to 80. A value that its user wraps at another width still equals records. The rule looks at one line, so it needs no buffer
+An unpadded line can continue at any width. Refusing only the widths of common encoders, 60 to 80, still split the output of `base64 -w 40`.
+So `--format base64` refuses every unpadded line but the last. That is a third of all records, whose producers need `base64-lines`. The rule looks at one line, so it needs no buffer
 and never saves a fragment. A live pipe's ambiguous line waits for the next one, which then fails.
 
 Changing `--format base64` to mean one wrapped value was rejected: it would silently join the records of existing scripts.

@@ -8,18 +8,22 @@ use std::{
     fs::File,
     io::{self, ErrorKind, Write},
     os::{fd::AsFd, unix::fs::FileTypeExt},
-    process::{Command, Stdio},
+    process::{Child, Command, Stdio},
+    time::Duration,
 };
 
 use anyhow::{Context, ensure};
+use rustix::io::ioctl_fionread;
 
 use crate::output::write_stdout;
+
+const POLL_INTERVAL: Duration = Duration::from_millis(1);
 
 pub enum OutputSink {
     Stdout,
     /// Stdout is this regular file, which confirms lines with a sync.
     SyncedFile(File),
-    /// Runs once for each batch, and confirms it with the exit status 0.
+    /// Runs once for each batch, and confirms it by reading all of it and exiting with 0.
     Command {
         program: OsString,
         arguments: Vec<OsString>,
@@ -68,11 +72,34 @@ impl OutputSink {
 
 fn run_batch_command(command: &mut Command, lines: &[u8]) -> anyhow::Result<()> {
     let mut child = command.stdin(Stdio::piped()).spawn().context("cannot start it")?;
-    let write_result = child.stdin.take().expect("stdin is a pipe").write_all(lines);
+    let write_result = write_batch(&mut child, lines);
     let status = child.wait()?;
     ensure!(status.success(), "it ended with {status}");
     write_result.map_err(|error| match error.kind() {
         ErrorKind::BrokenPipe => anyhow::anyhow!("it exited before the end of its stdin"),
         _ => error.into(),
     })
+}
+
+/// Writes `lines` to the stdin of `child`, and closes that. Fails with `BrokenPipe` unless all are read.
+///
+/// A command such as `head` discards the rest of its buffer and exits with 0. The last line is
+/// therefore written only to an empty pipe, so that reading it takes another system call.
+fn write_batch(child: &mut Child, lines: &[u8]) -> io::Result<()> {
+    let mut stdin = child.stdin.take().expect("stdin is a pipe");
+    let last_line = lines.split_inclusive(|byte| *byte == b'\n').next_back().unwrap_or_default();
+    for part in [&lines[..lines.len() - last_line.len()], last_line] {
+        stdin.write_all(part)?;
+        // No event signals an empty pipe.
+        loop {
+            let has_exited = child.try_wait()?.is_some();
+            if ioctl_fionread(&stdin)? == 0 {
+                break;
+            } else if has_exited {
+                return Err(ErrorKind::BrokenPipe.into());
+            }
+            std::thread::sleep(POLL_INTERVAL);
+        }
+    }
+    Ok(())
 }

@@ -9,7 +9,6 @@ mod repeatable_file;
 use std::{
     fs::File,
     io::{self, BufRead, BufReader, Read, Seek},
-    ops::RangeInclusive,
     os::fd::AsFd,
     path::Path,
 };
@@ -23,14 +22,12 @@ use self::repeatable_file::RepeatableFile;
 
 /// Leaves room for a record of the maximum size in base64 or as an escaped JSON string.
 const MAX_LINE_BYTES: usize = 8 * MAX_RECORD_BYTES;
-/// The widths at which encoders wrap base64, such as 60 in Ruby, 64 in OpenSSL and 76 in coreutils.
-const WRAP_WIDTHS: RangeInclusive<usize> = 60..=80;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, clap::ValueEnum)]
 pub enum RecordFormat {
     /// One record per line
     Lines,
-    /// One base64-encoded record per line; refuses a line that can be part of a wrapped value
+    /// One base64-encoded record per line; only the last may lack padding, because a wrapped value's lines do
     Base64,
     /// Like base64, and declares that no value is wrapped
     Base64Lines,
@@ -160,7 +157,7 @@ impl RecordReader {
     /// that line, so that no fragment is ever returned.
     fn check_wrapping(&mut self) -> anyhow::Result<()> {
         let text = self.line.trim_ascii();
-        if !WRAP_WIDTHS.contains(&text.len()) || text.ends_with(b"=") {
+        if text.ends_with(b"=") {
             return Ok(());
         }
         let (width, line_number) = (text.len(), self.line_number);
@@ -284,7 +281,7 @@ mod tests {
     }
 
     #[test]
-    fn returns_each_base64_record_of_a_live_pipe_without_the_next() {
+    fn returns_each_padded_base64_record_of_a_live_pipe_without_the_next() {
         let (pipe, mut writer) = io::pipe().unwrap();
         rustix::io::ioctl_fionbio(&pipe, true).unwrap();
         struct StrictPipe(io::PipeReader);
@@ -295,7 +292,7 @@ mod tests {
         }
         let source = Source::Stream(Box::new(StrictPipe(pipe)));
         let mut reader = RecordReader::new(source, "test".into(), RecordFormat::Base64);
-        for size_bytes in [47, 20, 30, 63] {
+        for size_bytes in [47, 20, 31, 64] {
             let line = BASE64_STANDARD.encode(vec![7; size_bytes]) + "\n";
             io::Write::write_all(&mut writer, line.as_bytes()).unwrap();
             assert_eq!(reader.read_record().unwrap().unwrap().0.len(), size_bytes);
@@ -373,9 +370,18 @@ mod tests {
     #[test]
     fn refuses_wrapped_base64_before_its_first_fragment() {
         let beyond_buffer = vec![100; 20_000];
-        for records in [&[][..], &[9], &[100, 58], &beyond_buffer] {
-            for value in [&[57, 57, 57, 29][..], &[48, 1], &[48, 48], &[57, 57], &[45, 3], &[60, 9]]
-            {
+        for records in [&[][..], &[10], &[100, 58], &beyond_buffer] {
+            for value in [
+                &[57, 57, 57, 29][..],
+                &[48, 1],
+                &[48, 48],
+                &[57, 57],
+                &[45, 3],
+                &[60, 9],
+                &[3, 3],
+                &[30, 1],
+                &[750, 9],
+            ] {
                 for ending in ["\n", "\r\n", " \n\n"] {
                     let content =
                         encode_lines(records) + &encode_lines(value).replace('\n', ending);
@@ -392,7 +398,7 @@ mod tests {
     fn accepts_base64_records_that_are_unambiguous_or_declared() {
         for (format, sizes) in [
             (RecordFormat::Base64, &[48][..]),
-            (RecordFormat::Base64, &[9, 42, 47, 56, 63, 57]),
+            (RecordFormat::Base64, &[10, 43, 47, 56, 64, 57]),
             (RecordFormat::Base64Lines, &[48, 48, 48]),
             (RecordFormat::Base64Lines, &[57, 57, 9]),
         ] {

@@ -245,9 +245,14 @@ async fn a_cursor_file_passes_only_confirmed_lines() {
     }
     fixture.write_file("fails", "head -1; exit 3");
     fixture.write_file("dies", "cat >/dev/null; kill -9 $$");
-    for (reader, cause) in
-        [("sh fails", "status: 3"), ("sh dies", "SIGKILL"), ("./absent", "start")]
-    {
+    for (reader, cause) in [
+        ("sh fails", "status: 3"),
+        ("sh dies", "SIGKILL"),
+        ("./absent", "start"),
+        ("head -1", "before the end of its stdin"),
+        ("head -2", "before the end of its stdin"),
+        ("sleep 0.1", "before the end of its stdin"),
+    ] {
         let reply = fixture.run_command(&format!("{command} -- {reader}"), "").await;
         reply.assert_command_failure(cause);
     }
