@@ -14,7 +14,7 @@ meant, and each fix of a guess had left a remainder. For each, the question was 
 | Outputs past the horizon | Thinned marks | The leader reads the stored times |
 | Inputs in the WAL past the horizon | One hour is short enough | The period follows the horizon |
 | A late input in a restore's pause | Every append is a resend | One without an idempotency key is refused |
-| Kafka offset commits, kafkajs, HTTP commands | | Limits; see below |
+| Kafka offset commits, kafkajs, HTTP commands | | Limits, and a bug for kafkajs; see below |
 
 ## The source of a restore
 
