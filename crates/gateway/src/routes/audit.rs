@@ -1,6 +1,6 @@
 //! Past states, their explanation, verification and export.
 
-use std::io::{self, BufWriter, Write};
+use std::io::{self, Write};
 
 use axum::{
     Json,
@@ -225,7 +225,7 @@ pub(super) async fn export_period(
     }
     // A refusal precedes the first chunk and gets its status code. A later error aborts the body.
     let chunks = spawn_chunk_producer(caller.get_connection(), |sender| async move {
-        let writer = BufWriter::with_capacity(EXPORT_CHUNK_BYTES, ChannelWriter(sender));
+        let writer = ChunkWriter { sender, buffer: Vec::new() };
         auditor.export_period(&gateway.audit_client, &path.app, &path.key, period, writer).await?;
         Ok(())
     })
@@ -235,26 +235,45 @@ pub(super) async fn export_period(
     Ok(([(CONTENT_TYPE, "application/octet-stream")], Body::from_stream(chunks)).into_response())
 }
 
-/// Blocks while the response is not being read, and fails once it is dropped.
-struct ChannelWriter(ChunkSender);
+/// Blocks while the response is not being read, and fails once it is dropped. Unlike a `BufWriter`, it does not
+/// flush on drop: a failed or cancelled export drops it on an async thread, where blocking panics.
+struct ChunkWriter {
+    sender: ChunkSender,
+    buffer: Vec<u8>,
+}
 
-impl Write for ChannelWriter {
+impl Write for ChunkWriter {
     fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
-        let send_chunk = self.0.send_chunk(bytes.to_vec());
-        tokio::runtime::Handle::current()
-            .block_on(send_chunk)
-            .map_err(|_| io::ErrorKind::BrokenPipe)?;
+        self.buffer.extend_from_slice(bytes);
+        if self.buffer.len() >= EXPORT_CHUNK_BYTES {
+            self.flush()?;
+        }
         Ok(bytes.len())
     }
 
     fn flush(&mut self) -> io::Result<()> {
-        Ok(())
+        if self.buffer.is_empty() {
+            return Ok(());
+        }
+        let send_chunk = self.sender.send_chunk(std::mem::take(&mut self.buffer));
+        let result = tokio::runtime::Handle::current().block_on(send_chunk);
+        result.map_err(|_| io::ErrorKind::BrokenPipe.into())
     }
 }
 
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[tokio::test]
+    async fn an_export_that_fails_with_buffered_bytes_returns_its_error() {
+        let result = spawn_chunk_producer(Default::default(), |sender| async move {
+            let mut writer = ChunkWriter { sender, buffer: Vec::new() };
+            writer.write_all(b"header").unwrap();
+            Err(ApiError::new_invalid("the export failed"))
+        });
+        assert!(result.await.is_err());
+    }
 
     #[test]
     fn accepts_an_unencoded_plus_sign() {
