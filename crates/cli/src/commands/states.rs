@@ -57,7 +57,17 @@ pub async fn run_command(arguments: Arguments) -> anyhow::Result<()> {
             ScannedState::Found(state) => {
                 serde_json::to_writer(&mut lines, &state)?;
                 lines.push(b'\n');
-                state_count += 1;
+                match state.report.unfired_timer_count {
+                    0 => state_count += 1,
+                    count => {
+                        let message = format!(
+                            "the state of workload {:?} lacks {count} timers that were due by then",
+                            state.key
+                        );
+                        progress.suspend(|| print_note(&escape_controls(&message)));
+                        failed_count += 1;
+                    }
+                }
             }
             ScannedState::NoInput => {}
             ScannedState::Failed { key, error } => {
@@ -78,8 +88,8 @@ pub async fn run_command(arguments: Arguments) -> anyhow::Result<()> {
     };
     ensure!(
         failed_count == 0,
-        "the output is incomplete: the states of {failed_count} workloads are missing, of the {} \
-         at {time}{scope}",
+        "the output is incomplete: the states of {failed_count} workloads are missing or lack due timers, \
+         of the {} at {time}{scope}",
         state_count + failed_count
     );
     print_note(&match state_count {

@@ -309,6 +309,9 @@ async fn a_period_between_two_times_leads_from_one_state_to_the_other() {
     assert!(text.contains("includes 1 that") && text.contains("excludes 2 that"), "{text}");
     let text = fixture.run_checked(&format!("explain shop a --to {}", times[4])).await;
     assert!(text.contains("timer before input 1") && text.contains("lacks 2 timers"), "{text}");
+    let reply = fixture.run_command(&format!("states shop --time {}", times[4]), "").await;
+    assert!(reply.status == 1 && reply.stderr.contains("lacks 2 timers"), "{reply:?}");
+    assert!(reply.text.contains(r#""unfired_timer_count":2"#), "{reply:?}");
 
     // The upgrade takes effect between the skipped timer and the next one.
     fixture.run_checked("resume shop a --skip-input").await;
