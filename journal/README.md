@@ -86,6 +86,7 @@ The figures are those of their time. `bugs/` has one file for each investigated 
 - [Idempotency keys](idempotency-keys.md)
 - [Lookups of idempotency keys](key-lookups.md)
 - [Trimming, the archive and repair](retention-and-archive.md)
+- [Deltas](deltas.md)
 - [Replays that read many segments](fragmented-replays.md)
 - [Replaying every workload](bulk-replay.md)
 - [Backup and restore](backup.md)

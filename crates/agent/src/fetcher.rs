@@ -21,6 +21,8 @@ use crate::{
 
 /// Bounds an application's concurrent restores of one priority in a shard.
 const MAX_HISTORY_REQUESTS: usize = 64;
+/// Bounds what one large state makes the following requests reserve, and so evict.
+const MAX_RESERVED_BYTES: usize = 4 << 20;
 const MAX_CHUNK_REQUESTS: usize = 16;
 /// The answer size on the main connection. Longer histories continue on the bulk connection.
 const FIRST_PAGE_BYTES: u32 = 128 << 10;
@@ -31,7 +33,7 @@ const REQUEST_TIMEOUT: Duration = Duration::from_secs(5);
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Resource {
     Module { app: AppId, deployment: DeploymentId },
-    Chunk { app: AppId, workload: WorkloadIndex, offset: ChunkOffset },
+    Chunk { app: AppId, workload: WorkloadIndex, offset: ChunkOffset, priority: Priority },
 }
 
 impl Resource {
@@ -47,6 +49,8 @@ pub struct RestoreRequest {
     connection: ConnectionId,
     sent_at: MonotonicTime,
     pub from: Option<InputOffset>,
+    /// The memory that is accounted for the snapshot in the answer.
+    pub reserved_bytes: usize,
 }
 
 #[derive(Default)]
@@ -54,7 +58,9 @@ pub struct Fetcher {
     histories: BTreeMap<WorkloadIndex, RestoreRequest>,
     /// By [`Priority`].
     history_counts: ApplicationTable<[usize; 2]>,
-    /// The chunks that are not yet requested.
+    /// The memory of each application's last restore, which its next one probably needs too.
+    restore_sizes: ApplicationTable<usize>,
+    /// The chunks that are not yet requested. Those that an input waits for precede a standby's.
     queued: BTreeMap<AppId, VecDeque<Resource>>,
     /// The modules that the shard needs, and of which it has no request outstanding.
     needed_modules: BTreeSet<(AppId, DeploymentId)>,
@@ -67,6 +73,14 @@ pub struct Fetcher {
 impl Fetcher {
     pub fn is_reading_history(&self, workload: WorkloadIndex) -> bool {
         self.histories.contains_key(&workload)
+    }
+
+    pub fn record_restore_size(&mut self, app: AppId, size_bytes: usize) {
+        *self.restore_sizes.get_mut(app) = size_bytes.min(MAX_RESERVED_BYTES);
+    }
+
+    pub fn get_reserved_bytes(&self, workload: WorkloadIndex) -> usize {
+        self.histories.get(&workload).map_or(0, |request| request.reserved_bytes)
     }
 
     pub fn has_capacity(&self, app: AppId, priority: Priority) -> bool {
@@ -88,8 +102,11 @@ impl Fetcher {
                 None => (port.main, FIRST_PAGE_BYTES),
             };
         self.history_counts.get_mut(app)[priority as usize] += 1;
-        self.histories
-            .insert(workload, RestoreRequest { app, priority, connection, sent_at: now, from });
+        let reserved_bytes = if from.is_none() { self.restore_sizes.get(app) } else { 0 };
+        self.histories.insert(
+            workload,
+            RestoreRequest { app, priority, connection, sent_at: now, from, reserved_bytes },
+        );
         let is_bulk = priority == Priority::Bulk;
         let request = AgentMessage::HistoryRequest {
             workload,
@@ -116,7 +133,11 @@ impl Fetcher {
 
     pub fn request_resource(&mut self, resource: Resource) {
         match resource {
-            Resource::Chunk { app, .. } => self.queued.entry(app).or_default().push_back(resource),
+            Resource::Chunk { app, priority, .. } => {
+                let queue = self.queued.entry(app).or_default();
+                let is_earlier = |queued: &Resource| matches!(queued, Resource::Chunk { priority: other, .. } if *other <= priority);
+                queue.insert(queue.partition_point(is_earlier), resource);
+            }
             Resource::Module { .. } if self.sent.values().any(|(sent, _)| *sent == resource) => {}
             Resource::Module { app, deployment } => {
                 self.needed_modules.insert((app, deployment));
@@ -228,13 +249,8 @@ impl Fetcher {
     /// Queues the resources again after the bulk connection closed, and returns the workloads
     /// whose history requests are lost. Requests on `surviving` remain.
     pub fn reset_requests(&mut self, surviving: Option<ConnectionId>) -> Vec<WorkloadIndex> {
-        for (resource, _) in std::mem::take(&mut self.sent).into_values().rev() {
-            match resource {
-                Resource::Chunk { app, .. } => {
-                    self.queued.entry(app).or_default().push_front(resource)
-                }
-                Resource::Module { .. } => self.request_resource(resource),
-            }
+        for (resource, _) in std::mem::take(&mut self.sent).into_values() {
+            self.request_resource(resource);
         }
         let lost =
             self.histories.extract_if(.., |_, request| Some(request.connection) != surviving);

@@ -40,11 +40,11 @@ const IDLE_CLASS_WAITER_COUNT: usize = 32;
 /// A class of jobs by their longest duration, so that short jobs never wait for long ones.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Tier {
-    /// The restore of a small state.
+    /// The restore of a small state, or of a large one that an input waits for.
     Restore,
     /// Inputs within a gas allowance, queries, migrations and other restores.
     Short,
-    /// One input with the deployment's full gas limit, or the restore of a large state.
+    /// One input with the deployment's full gas limit, or another restore of a large state.
     Long,
 }
 

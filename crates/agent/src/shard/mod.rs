@@ -142,7 +142,7 @@ impl Shard {
                 if let Some(request) = scope.fetcher.take_restore_request(connection, workload)
                     && let Some(slot) = slots.find_slot(workload)
                 {
-                    slot.handle_history(&mut scope, request.from, result);
+                    slot.handle_history(&mut scope, &request, result);
                     queues.mark_runnable(slot);
                 }
             }

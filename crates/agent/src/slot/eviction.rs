@@ -92,7 +92,11 @@ impl Slot {
                 restore_bytes = INSTANCE_OVERHEAD_BYTES + restore.estimate_size_bytes();
                 (0, 0)
             }
-            InstanceState::Absent => (0, 0),
+            InstanceState::Absent => {
+                restore_bytes =
+                    self.role.map_or(0, |_| scope.fetcher.get_reserved_bytes(self.index));
+                (0, 0)
+            }
         };
         let (usage, input_bytes) = (
             scope.usage.get_mut(self.app),

@@ -2,14 +2,14 @@
 
 use bytes::Bytes;
 use tailfold_protocol::{
-    ChunkOffset, Error, InputOffset, MonotonicTime, agent::RestoreData, limits::MAX_CHUNK_BYTES,
-    step::SnapshotRecord,
+    AppId, ChunkOffset, Error, InputOffset, MonotonicTime, WorkloadIndex, agent::RestoreData,
+    limits::MAX_CHUNK_BYTES, step::SnapshotRecord,
 };
 use tailfold_runtime::Workload;
 
 use super::{InstanceState, RETRY_DELAY, Residency, Slot, WakeCondition};
 use crate::{
-    fetcher::Resource,
+    fetcher::{Resource, RestoreRequest},
     guest_pool::Tier,
     inputs::InputRun,
     instance::{FoldCost, WorkloadInstance},
@@ -37,21 +37,32 @@ pub(super) struct Restore {
     chunks: Vec<Option<Bytes>>,
     /// Whether the workload has had deltas, so that the instance continues them.
     is_tracked: bool,
+    /// That of the requests for `chunks`.
+    priority: Priority,
     started_at: MonotonicTime,
 }
 
+/// Bounds the size of the chunks and of their pages, because a manifest has no memory size.
+fn bound_restore_bytes(snapshot: &SnapshotRecord) -> usize {
+    snapshot.size_bytes as usize + snapshot.chunk_offsets.len() * MAX_CHUNK_BYTES
+}
+
+fn estimate_restore_bytes(snapshot: &SnapshotRecord) -> usize {
+    bound_restore_bytes(snapshot).min(TYPICAL_COMPRESSION_RATIO * snapshot.size_bytes as usize)
+}
+
 impl Restore {
-    fn get_stored_bytes(&self) -> usize {
-        self.snapshot.as_ref().map_or(0, |snapshot| snapshot.size_bytes as usize)
-    }
-
-    /// Bounds the size of the chunks and of their pages, because a manifest has no memory size.
-    fn get_max_size_bytes(&self) -> usize {
-        self.get_stored_bytes() + self.chunks.len() * MAX_CHUNK_BYTES
-    }
-
     pub fn estimate_size_bytes(&self) -> usize {
-        self.get_max_size_bytes().min(TYPICAL_COMPRESSION_RATIO * self.get_stored_bytes())
+        self.snapshot.as_ref().map_or(0, estimate_restore_bytes)
+    }
+
+    /// Queues the requests of the chunks that have not arrived.
+    fn request_chunks(&self, scope: &mut Scope<'_>, (app, workload): (AppId, WorkloadIndex)) {
+        let offsets = self.snapshot.iter().flat_map(|snapshot| &snapshot.chunk_offsets);
+        for (&offset, _) in offsets.zip(&self.chunks).filter(|(_, chunk)| chunk.is_none()) {
+            let priority = self.priority;
+            scope.fetcher.request_resource(Resource::Chunk { app, workload, offset, priority });
+        }
     }
 
     fn get_offset(&self) -> InputOffset {
@@ -76,9 +87,15 @@ impl Slot {
             }
             self.begin_restore(scope, None, Vec::new(), false);
         }
+        let priority = self.get_priority();
         let InstanceState::Restoring(restore) = &mut self.instance else {
             return WakeCondition::Event;
         };
+        if priority < restore.priority {
+            restore.priority = priority;
+            scope.fetcher.cancel_chunks(self.app, self.index);
+            restore.request_chunks(scope, (self.app, self.index));
+        }
         let snapshot = restore.snapshot.as_ref();
         let deployment = snapshot
             .map_or(self.initial_deployment, |snapshot| snapshot.manifest.running_deployment);
@@ -88,14 +105,19 @@ impl Slot {
         if restore.chunks.iter().any(Option::is_none) {
             return WakeCondition::Event;
         }
-        let size_bytes = restore.get_max_size_bytes() + program.get_initial_memory_bytes();
+        let size_bytes =
+            snapshot.map_or(0, bound_restore_bytes) + program.get_initial_memory_bytes();
         if !scope.host.memory.can_create_instance(self.app, self.get_priority()) {
             return WakeCondition::InstanceMemory;
         }
         let is_small = size_bytes <= MAX_SMALL_RESTORE_BYTES;
         let tier = match is_small {
             true => (!is_new).then_some(Tier::Restore),
-            false if size_bytes > MAX_SHORT_RESTORE_BYTES => Some(Tier::Long),
+            // A long job gets a tenth of a busy core, which is too little for a waiting input.
+            false if size_bytes > MAX_SHORT_RESTORE_BYTES => match priority {
+                Priority::Live if !is_new => Some(Tier::Restore),
+                _ => Some(Tier::Long),
+            },
             false => Some(Tier::Short),
         };
         let request = match tier.map(|tier| self.request_job(scope, tier, size_bytes)) {
@@ -179,21 +201,11 @@ impl Slot {
         // The shard has no later snapshot to offer, so `discard_outdated_instance` keeps this one.
         self.snapshot.assigned_point = Default::default();
         let mut chunks: Vec<_> = chunks.into_iter().map(Some).collect();
-        let offsets = snapshot.iter().flat_map(|snapshot| &snapshot.chunk_offsets);
-        for offset in offsets.skip(chunks.len()) {
-            chunks.push(None);
-            scope.fetcher.request_resource(Resource::Chunk {
-                app: self.app,
-                workload: self.index,
-                offset: *offset,
-            });
-        }
-        self.instance = InstanceState::Restoring(Box::new(Restore {
-            snapshot,
-            chunks,
-            is_tracked,
-            started_at: scope.now,
-        }));
+        chunks.resize(snapshot.as_ref().map_or(0, |snapshot| snapshot.chunk_offsets.len()), None);
+        let priority = self.get_priority();
+        let restore = Restore { snapshot, chunks, is_tracked, priority, started_at: scope.now };
+        restore.request_chunks(scope, (self.app, self.index));
+        self.instance = InstanceState::Restoring(Box::new(restore));
     }
 
     /// Returns the offset of the first input that the instance will need from the queue.
@@ -210,7 +222,7 @@ impl Slot {
     pub(super) fn fetch_history(&mut self, scope: &mut Scope<'_>) -> WakeCondition {
         let (range, is_blocked) = match self.get_needed_offset() {
             None if scope.now < self.retry_at => return WakeCondition::Retry,
-            None if self.needs_instance() => {
+            None if self.needs_instance() && !scope.fetcher.is_reading_history(self.index) => {
                 if !scope.host.memory.can_begin_restore(self.app, self.get_priority()) {
                     return WakeCondition::RestoreMemory;
                 }
@@ -249,14 +261,15 @@ impl Slot {
             range,
             !self.deltas.is_distrusted,
         );
+        self.account_bytes(scope);
         WakeCondition::Event
     }
 
-    /// Handles the answer to a request that started at `from`.
+    /// Handles the answer to `request`.
     pub fn handle_history(
         &mut self,
         scope: &mut Scope<'_>,
-        from: Option<InputOffset>,
+        &RestoreRequest { from, reserved_bytes, .. }: &RestoreRequest,
         result: Result<Box<RestoreData>, Error>,
     ) {
         let RestoreData { snapshot, chunks, inputs, deltas } = match result {
@@ -275,8 +288,11 @@ impl Slot {
             Some(offset) => snapshot_offset.is_some_and(|snapshot_offset| snapshot_offset > offset),
         };
         if is_restore {
-            // The size of each concurrent restore was unknown when it was requested.
+            // The request was admitted for the size of an earlier restore.
+            let size_bytes = snapshot.as_ref().map_or(0, estimate_restore_bytes);
+            scope.fetcher.record_restore_size(self.app, size_bytes);
             if matches!(self.instance, InstanceState::Absent)
+                && size_bytes > 2 * reserved_bytes
                 && !scope.host.memory.can_begin_restore(self.app, self.get_priority())
             {
                 return;

@@ -13,7 +13,6 @@ use tailfold_protocol::{
     machine::{Event, Executor, Job, JobClass},
     message::Message,
     replication::ReplicaId,
-    version::FormatVersion,
 };
 use tailfold_service::{Consensus, Context, Service, Session};
 use tailfold_shard_leader::Shard;
@@ -158,7 +157,7 @@ impl LogNode {
     }
 
     pub fn propose_command(&mut self, now: Now, command: &Command) {
-        let entry = encode_stored_in(FormatVersion::LATEST, &(now.wall, command)).unwrap();
+        let entry = encode_stored_in(self.map.active_version, &(now.wall, command)).unwrap();
         self.consensus.propose_entry(entry.into());
     }
 

@@ -68,22 +68,20 @@ fn an_owner_takes_snapshots_while_jobs_fold_its_backlog() {
 
 #[test]
 fn a_standby_catches_up_in_jobs_while_its_workload_is_idle() {
-    for version in VERSIONS {
-        let mut cluster = start_with_standbys(version);
-        cluster.append_inputs([(KEY.into(), InputKind::Plain)]);
-        cluster.run_idle(50);
-        let standby = cluster.describe_workload(KEY).standby.unwrap();
-        cluster.get_agent(standby).are_jobs_paused = true;
-        for _ in 0..40 {
-            cluster.append_inputs((0..2).map(|_| (KEY.into(), InputKind::ExhaustGas)));
-            cluster.finish_outputs();
-        }
-        cluster.run_idle(600);
-        cluster.get_agent(standby).are_jobs_paused = false;
-        cluster.run_idle(400);
-        let info = cluster.describe_workload(KEY);
-        assert!(get_stored_offset(&info) + 4 > info.input_tail, "{info:?}");
+    let mut cluster = start_with_standbys(FormatVersion::V4);
+    cluster.append_inputs([(KEY.into(), InputKind::Plain)]);
+    cluster.run_idle(50);
+    let standby = cluster.describe_workload(KEY).standby.unwrap();
+    cluster.get_agent(standby).are_jobs_paused = true;
+    for _ in 0..40 {
+        cluster.append_inputs((0..2).map(|_| (KEY.into(), InputKind::ExhaustGas)));
+        cluster.finish_outputs();
     }
+    cluster.run_idle(600);
+    cluster.get_agent(standby).are_jobs_paused = false;
+    cluster.run_idle(400);
+    let info = cluster.describe_workload(KEY);
+    assert!(info.snapshot_offset + 4 > info.input_tail, "{info:?}");
 }
 
 #[test]

@@ -77,12 +77,16 @@ async fn deploy_source(
 
 impl Merchant {
     async fn start(options: &str) -> Result<Self> {
+        Self::start_with_source(LEDGER, options).await
+    }
+
+    async fn start_with_source(source: &[u8], options: &str) -> Result<Self> {
         let cluster = start_cluster(&format!(
             "--agents 3 --tuning agent.max_snapshot_interval_inputs=16 {options}"
         ))
         .await?;
         let client = cluster.get_access().connect_client(1, Duration::from_secs(60)).await?;
-        let (app, program) = deploy_source(&client, LEDGER, ReleaseOptions::default()).await?;
+        let (app, program) = deploy_source(&client, source, ReleaseOptions::default()).await?;
         let mut reference = Workload::new(&program)?;
         let states = vec![(reference.compute_state_digest(), reference.get_position().chain_hash)];
         let auditor = Auditor::new(RUNTIME.clone());
@@ -185,6 +189,38 @@ impl Merchant {
         run_json_command(&format!("{arguments} --cluster {}", self.cluster.get_path().display()))
             .await
     }
+}
+
+/// Each input takes a few milliseconds, and stores and emits a hash at an address that depends on it.
+const SCORER: &str = r#"(module
+  (import "tailfold" "read" (func $read (param i32)))
+  (import "tailfold" "emit" (func $emit (param i32 i32)))
+  (memory (export "memory") 16)
+  (func (export "apply") (param i32 i64) (param $hash i64) (local $count i32) (local $address i32)
+    (call $read (i32.const 8))
+    (loop $work
+      (local.set $hash (i64.add (i64.mul (local.get $hash) (i64.const 6364136223846793005)) (i64.load (i32.const 0))))
+      (br_if $work (i32.ne (local.tee $count (i32.add (local.get $count) (i32.const 1))) (i32.const 1000000))))
+    (local.set $address (i32.wrap_i64 (i64.shr_u (local.get $hash) (i64.const 45))))
+    (i64.store (local.get $address) (local.get $hash))
+    (i64.store (i32.const 0) (local.get $hash))
+    (call $emit (i32.const 0) (i32.const 8))))"#;
+
+#[tokio::test(flavor = "multi_thread")]
+async fn every_state_from_deltas_matches_across_takeovers() -> Result<()> {
+    let _permit = acquire_cluster_permit().await;
+    let mut merchant = Merchant::start_with_source(SCORER.as_bytes(), "").await?;
+    for _ in 0..2 {
+        merchant.append_payments(25).await?;
+        let info = merchant.wait_for_processing().await?;
+        assert_eq!(info.snapshot_offset.max(info.delta_offset), info.input_tail, "{info:?}");
+        let nodes: Vec<_> = info.owner.into_iter().chain([info.log_leader]).collect();
+        merchant.cluster.kill_nodes(&nodes)?;
+        merchant.append_payments(5).await?;
+        merchant.cluster.start_nodes(&nodes)?;
+    }
+    assert!(merchant.wait_for_processing().await?.delta_offset > InputOffset(50));
+    merchant.check_every_state().await
 }
 
 #[tokio::test(flavor = "multi_thread")]
