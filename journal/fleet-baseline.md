@@ -115,6 +115,9 @@ million inputs, and a frozen worker stalled it for 3 to 5 s.
 
 ## What remains
 
+- A short run has one-time writes. With deltas, 400 states of up to 20 MB, which are 570 MB in all, still wrote 90 KB for each input on
+  three replicas from 17 to 37 s after their creation (one run, on a busy machine). The likely cause is each state's first snapshot.
+  The benchmark does not wait for those.
 - `--part` has run only on one machine. On other machines the benchmark cannot slow or stop a node, so an operator injects those events.
 - The slow agents are stopped in slices of 5 ms, which is not the same as a slower processor for a single input.
 - `--fault deploy` skips the dry run that `tailfold deploy` makes.
