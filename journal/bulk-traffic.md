@@ -79,3 +79,6 @@ Nine calls in ten took at most 0.6 s. The cause of the longest ones was not foun
   a window that is too small for them would collapse the main job, which was not measured. Small records have no window either.
 - Merges and the backup's uploads are outside the budget. An archived part of 8 MiB travels at full speed.
 - A receiver paces the pieces that it requests, but only a window limits the entries that a leader sends to it.
+- **A follower that falls behind briefly now lags for longer,** because its floor needs 0.6 s to become whole. In 30 simulated bursts of
+  2 s, those with an apply backlog of 4 KiB made a follower need a checkpoint. With a tail of 2 KiB, 8 seeds did so with and without the
+  budget. With a tail of 1 MiB, about half a second of that traffic, 4 did with it and none without. The default tail is far longer.

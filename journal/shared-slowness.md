@@ -22,3 +22,6 @@ other follower could then never depose it.
 Pausing each whole process at random, for 5% to 50% of the time in pauses of 10 to 30 ms on average, caused no election with the old
 rule: none in four simulated runs of 40 s, and none in one run of real processes at 10,000 inputs/s. An observer's own pauses raise its
 reference. The elections therefore need a leader that its load saturates, or pauses of single threads.
+
+With each node pinned to one core at 30,000 inputs/s, the old and the new reference both had no election, in one run each, and longest
+stalls of 488 and 451 ms. The new reference is therefore argued and unit-tested, and its gain is not measured.
