@@ -63,7 +63,7 @@ fn checks_imports_exports_and_memory() {
         assert!(refusal.contains(expected), "{items}: {refusal}");
     }
     assert!(get_refusal(build_module("")).contains("does not export `apply`"));
-    assert!(get_refusal(vec![0; 9 << 20]).contains("too large"));
+    assert!(get_refusal(vec![0; (64 << 20) + 1]).contains("too large"));
     assert!(get_refusal("").contains("valid WebAssembly text"));
 }
 
