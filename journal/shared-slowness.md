@@ -25,3 +25,9 @@ reference. The elections therefore need a leader that its load saturates, or pau
 
 With each node pinned to one core at 30,000 inputs/s, the old and the new reference both had no election, in one run each, and longest
 stalls of 488 and 451 ms. The new reference is therefore argued and unit-tested, and its gain is not measured.
+
+## A memory that failed
+
+The reference first kept each peer's peak with a half-life of 10 s, so that episodes of withheld CPU time would cause no churn. A one-way
+partition between two followers, of about a second, then kept a leader with 60 ms of added delay in place for over 12 s. The half-life is
+now 100 ms, which only carries a delay between lanes.

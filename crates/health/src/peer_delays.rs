@@ -8,8 +8,9 @@ use std::{collections::BTreeMap, sync::Mutex, time::Duration};
 
 use tailfold_protocol::{MonotonicTime, NodeId};
 
-/// Hosts withhold CPU time in episodes, so a successor is judged by more than its present delay.
-const HALF_LIFE: Duration = Duration::from_secs(10);
+/// Carries a delay from one lane's tick to those of the others. A longer memory would let a past fault
+/// of another link protect a degraded leader.
+const HALF_LIFE: Duration = Duration::from_millis(100);
 
 /// Each peer's longest recent delay, and its time.
 #[derive(Default)]
