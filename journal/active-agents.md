@@ -1,5 +1,7 @@
 # How many agents own an application's workloads
 
+[measured-placement.md](measured-placement.md) has replaced the spreads below, and kept their limits for cheap guests.
+
 ## Problem
 
 With 300 agents at 250,000 inputs/s, a frame carried 1.7 inputs, and the cluster used twice the CPU of one with 12 agents.

@@ -32,16 +32,16 @@ run in half of each 10 ms. Every 10 s, a shift gives all keys new ranks and cost
 
 | Case | 24 agents | 300 | 1,000 |
 |---|---|---|---|
-| Shifts at 70% | 99.98% | 99.99% | |
-| Shifts at 80% | 99.97% | 99.97% | |
-| Shifts at 70%, with states of up to 200 MB | 99.98% | 99.98% | |
-| The first second after a step from 1% of the load to 70% | 100% | 99.54% | |
-| Two agents drop to 40%: the first 2 s, and the next 18 s | 100%, 100% | 99.84%, **99.80%** | |
-| A freeze of 20 s and its end | 100% | 100% | |
-| A zone is lost at 55% and returns | 100% | 99.99% | |
-| One shard has three quarters of the work | 100% | 100% | |
-| The others, beside a key that needs two cores | 100% | 100% | |
-| A sixth more agents join, and twelve restart | 100% | 99.97% | |
+| Shifts at 70% | 99.98% | 99.99% | 99.99% |
+| Shifts at 80% | 99.97% | 99.97% | 99.95% |
+| Shifts at 70%, with states of up to 200 MB | 99.98% | 99.98% | 99.98% |
+| The first second after a step from 1% of the load to 70% | 100% | 99.54% | 99.46% |
+| Two agents drop to 40%: the first 2 s, and the next 18 s | 100%, 100% | 99.84%, **99.80%** | 100%, 100% |
+| A freeze of 20 s and its end | 100% | 100% | 100% |
+| A zone is lost at 55% and returns | 100% | 99.99% | 100% |
+| One shard has three quarters of the work | 100% | 100% | **95.3%** |
+| The others, beside a key that needs two cores | 100% | 100% | 100% |
+| A sixth more agents join, and twelve restart | 100% | 99.97% | 99.98% |
 
 With 24 agents and other seeds, one of seven runs with large states had 99.69%. Shifts at 85% had 99.74% to 99.99% in eight seeds, before the last three changes below.
 
@@ -72,25 +72,36 @@ With 24 agents. The model became harder between the rows, so only the figures in
 
 ## Real processes
 
-24 one-core agents on a 32-core machine, six of them at half speed, with `scripts/run-benchmarks.py fleet/CASE`. Each cell is one run of 12 to 14 s,
-with a fault of 6 s, so a fault weighs more than in a minute. The host withheld about 6% of the machine's time. No run had a wrong output.
+24 one-core agents on a 32-core machine, six of them at half speed, with `scripts/run-benchmarks.py fleet/CASE`. Each cell is the share within
+100 ms in one run of 12 to 14 s. A fault lasts 6 s, so it weighs more than in a minute. No run had a wrong output.
+[Release 0.4](fleet-baseline.md) had 94.3% at 70% with 8-byte states.
 
-| Case | First version, 8-byte states, no deltas |
-|---|---|
-| 70% | **28.9%**, at 99.5% busy |
-| 85% | 99.998%, at 81% busy |
-| From idle to 70% | 100% |
-| An agent at 40% | **97.2%**; 89% and 74% in the last two seconds |
-| A freeze and its end | 99.996% |
-| A third killed at 55% | 99.99%, at most 120 ms |
-| One shard has three quarters | 99.81% |
-| The others, beside a key of two cores | 100% |
+| Case | The first version: 8-byte states, no deltas, about 7% of the CPU time withheld | The final one: 100 KB states, with deltas |
+|---|---|---|
+| 70% | **28.9%**, at 99.5% busy | **99.87%** |
+| 85% | 99.998%, at 81% busy | **99.78%**, at 86% busy |
+| From idle to 70% | 100% | |
+| An agent at 40% | **97.2%**; 89% and 74% in the last two seconds | 99.98%; 99.7% in the worst second |
+| A freeze and its end | 99.996% | |
+| A third killed at 55% | 99.99%, at most 120 ms | 99.93%, at most 791 ms |
+| One shard has three quarters | **99.81%** | |
+| The others, beside a key of two cores | 100% | |
+| Agents restart in turn | | 99.96% |
+| A deployment | | **95.4%**, with three late seconds |
+| 70%, with states of 100 KB to 10 MB | | **12.4%** |
 
-The simulation had not shown the collapse of the first row: 3,532 rebalancings in 12 s, and 1.2 folds for each input. It assumed that a move costs what the
+In the last row the agents were 44% busy, while the log nodes wrote 80 KB for each input and held 12 elections. Whether those bytes came from
+creating the states or from the moves is not known. Otherwise the simulation is right about the first limit, near 85%, and slightly optimistic below it.
+
+The ledger at 250,000 inputs/s on 12 agents, with one killed, used 18.1 to 18.9 CPU seconds per million inputs, against 16.4 to 18.4 for release 0.4.
+It stalled for 29 to 35 ms, against 40 to 45 ms. These are three alternating runs of whole commits, so the CPU time includes every other change since 0.4.
+
+The simulation had not shown the collapse of the first version: 3,532 rebalancings in 12 s, and 1.2 folds for each input. It assumed that a move costs what the
 planner estimates, while a real one also replayed inputs. With that cost added, it collapsed too, which led to the last three changes above.
 
 ## What remains
 
+- Runs of a minute, repeated, and with large states. The ledger's CPU time needs a comparison of these commits alone.
 - A deployment's migrations and compilation are not paced or prepared, so inputs wait for them.
 - Memory only widens a cheap application and excludes full targets. No bucket leaves an agent because of its memory.
 - A standby's agent is chosen by hash, not by room, and the planner does not know that a move to it would be free.
