@@ -47,6 +47,10 @@ unless it waits for them: 1 MB and 10 MB wrote 42,188 and 96,881 bytes in runs t
 Agents sent 265 to 309 bytes for each input in the two later runs. No run was long enough for the second snapshot of a large state, which by
 construction adds as many bytes as the deltas.
 
+After every agent of one state of 1 GB was killed, output resumed after 5.2 and 3.9 s, in two runs on a busy machine. Their scorer had a stride
+of 1, because the benchmark's scattered fill of 1 GB took over 45 s there and ended no run's first input within its timeout. The cases
+`state/1GB` and `state/1GB-kill` need a sequential fill. The longest stall of that state without a fault is not measured.
+
 The ledger at 100,000 inputs/s, three alternating runs each: 25.8 to 32 CPU seconds for a million inputs and a p99 of 7.6 to 9.8 ms
 with 0.4, and 26.2 to 30 and 7.2 to 7.9 ms with this change and its contemporaries. Its bytes were not measured.
 
@@ -56,7 +60,8 @@ with 0.4, and 26.2 to 30 and 7.2 to 7.9 ms with this change and its contemporari
   was 5.2 s. A request now reserves the size of the application's last restore. In two of three later runs the agents were saturated
   by restores and about 100 moves, and in the third, with 10 moves, the p99 was 54 ms.
 - **Two of six agents are killed, with 36 states of 100 MB.** The stall was 5.2 s. The first guess was that standbys' chunks delayed those of
-  owners, but with that fixed it was 4.2 to 5.6 s. Such a restore ran as a long job, with about a tenth of a busy core.
+  owners, but with that fixed it was 4.2 to 5.6 s. The second guess is that such a restore, as a long job, had about a
+  tenth of a busy core. It now has a guest's priority, which has not been measured on idle cores.
 - **A planted bug was missed.** A delta that claimed too early a start passed 300 seeds, because no restore began there. The simulator now
   applies each stored delta at every offset of its range.
 
@@ -67,5 +72,6 @@ with 0.4, and 26.2 to 30 and 7.2 to 7.9 ms with this change and its contemporari
 - A delta has at most 1 MiB, so a larger change costs a whole snapshot.
 - Cheap inputs on a large state still have snapshots alone, and a folding standby. Tracking from the undo log's entries would lower that limit.
 - The archive keeps every delta, and a stub keeps its blocks after a newer snapshot has replaced them. A trim does not merge deltas.
-- Uploads have their own fixed rate, and take no part in a log node's budget for bulk traffic.
+- Uploads have their own fixed rate, and take no part in a log node's budget for bulk traffic. One run of `fleet/70` with states of up to 10 MB
+  and a warm-up of 3 s wrote 80 KB for each input, had 12 elections and was 88% late. The first snapshots of all states are the likely cause.
 - A restore hashes each byte twice, and holds all chunks before it decodes the first.
