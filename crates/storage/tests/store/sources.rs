@@ -20,6 +20,8 @@ use crate::{
 fn restore_replica(original: &Replica) -> (Replica, Arc<MemoryArchive>) {
     let (checkpoint, source) =
         (original.store.get_durable_checkpoint(), Arc::<MemoryArchive>::default());
+    // Without its marker, a source counts as unmounted.
+    source.objects.lock().insert("identity".into(), Bytes::from_static(b"cluster"));
     let mut names = BTreeMap::new();
     for file in checkpoint.list_files() {
         let content = file.read_pieces().flat_map(Result::unwrap).collect();
