@@ -75,7 +75,8 @@ impl RangeSizer {
     pub fn record_duration(&mut self, duration: Duration) {
         self.min_duration = self.min_duration.min(duration);
         let is_fast = duration - self.min_duration < MAX_RANGE_DURATION;
-        let length = if is_fast { self.length + self.length / 2 } else { self.length / 2 };
+        // A traffic shaper passes a burst at full speed. The range that exceeds it is an eighth of its size.
+        let length = if is_fast { self.length + self.length / 8 } else { self.length / 2 };
         self.length = length.clamp(MIN_RANGE_BYTES, MAX_RANGE_BYTES);
     }
 }
@@ -134,7 +135,7 @@ mod tests {
     fn a_range_occupies_a_slow_link_briefly_and_fills_a_long_fast_one() {
         let measure_lengths = |round_trip_ms: u64, bytes_per_ms: u64| {
             let mut sizer = RangeSizer::default();
-            Vec::from_iter((0..50).map(|_| {
+            Vec::from_iter((0..80).map(|_| {
                 let length = sizer.get_length();
                 let transfer_us = u64::from(length) * 1000 / bytes_per_ms;
                 sizer.record_duration(Duration::from_micros(round_trip_ms * 1000 + transfer_us));
@@ -143,7 +144,17 @@ mod tests {
         };
         // 12 Mbit/s carry 48 KiB in 33 ms.
         assert!(measure_lengths(1, 1500).iter().all(|length| *length < 48 << 10));
-        assert!(measure_lengths(50, 125_000)[15..].iter().all(|length| *length == MAX_RANGE_BYTES));
+        assert!(measure_lengths(50, 125_000)[45..].iter().all(|length| *length == MAX_RANGE_BYTES));
+    }
+
+    #[test]
+    fn a_shapers_burst_leaves_the_range_small() {
+        let (mut sizer, mut sent_bytes) = (RangeSizer::default(), 0);
+        while sent_bytes < 512 << 10 {
+            sent_bytes += sizer.get_length();
+            sizer.record_duration(Duration::from_millis(1));
+        }
+        assert!(sizer.get_length() < 80 << 10, "length={}", sizer.get_length());
     }
 
     #[test]
