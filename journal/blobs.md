@@ -44,8 +44,13 @@ budget. A fixed range of 64 KiB occupies such a link for 43 ms for each reader, 
 | Release 0.4 | 564 MiB | 177 s | 178 s | 60 s |
 | Blobs on the log nodes | 244 MiB | 4.9 s | 61 s | 553 ms |
 | And one download for each agent | 20 MiB | 5.6 s | 12 s | 285 ms, and 127 ms when idle |
+| And ranges that grow by an eighth | 18–21 MiB | 5.2–5.5 s | 11–13 s | 140–175 ms |
 
-The 20 MiB are five copies and the calls' own traffic.
+The last row has three runs, beside three of the previous step with 234–282 ms. The 20 MiB are five copies and the calls' own traffic.
+A module of 63.9 MiB on links of 1 Gbit/s took 7.1 s to deploy in one run, with calls of up to 198 ms.
+
+**A second wrong guess.** The 285 ms were attributed to the busy machine. But the link's shaper passes a burst of 512 KiB at full speed,
+during which a range that grows by half reaches a third of that. The simulator's links have no burst.
 
 **A wrong guess.** The design counted 72 copies, between log nodes. The agents' 72 were found only because the measurement included the
 module's first use.
