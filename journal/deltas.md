@@ -75,3 +75,13 @@ with 0.4, and 26.2 to 30 and 7.2 to 7.9 ms with this change and its contemporari
 - Uploads have their own fixed rate, and take no part in a log node's budget for bulk traffic. One run of `fleet/70` with states of up to 10 MB
   and a warm-up of 3 s wrote 80 KB for each input, had 12 elections and was 88% late. The first snapshots of all states are the likely cause.
 - A restore hashes each byte twice, and holds all chunks before it decodes the first.
+
+## A false alarm of the simulator's comparison
+
+Three of 200 seeds with timers of format version 2 reported two folds with one chain hash and different states. Only the time from which the
+migration had adopted those timers differed. A withdrawal had moved the boundary while the first fold was uncommitted, and its agent
+discards such an instance. The chain hash does not cover that time, so folds are now compared with those that adopted the same timers.
+A restored state must still equal one of them.
+
+A fourth seed is a real fault: an operator's skip dropped a timer of format version 2 that does not trap. Its boundaries had moved too, so
+the skip probably outlived the transaction that it was meant for. That cause is not confirmed, and the code is that of 0.4.

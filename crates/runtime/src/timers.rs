@@ -202,6 +202,12 @@ impl PendingTimers {
         self.clock.adopted_from.get_or_insert(start);
     }
 
+    /// Returns the deadline from which timers of format version 2 are adopted, while any is pending.
+    pub fn get_adoption_start(&self) -> Option<Timestamp> {
+        let has_v2_timers = self.table.as_ref().is_some_and(|table| table.counts[1] > 0);
+        self.clock.adopted_from.filter(|_| has_v2_timers)
+    }
+
     /// Like [`Self::adopt_timers`], for those that are not due before the unprocessed `input`.
     pub(crate) fn adopt_timers_after(&mut self, input: &InputRecord<'_>) {
         self.adopt_timers(Timestamp(get_due_time(input).0.saturating_add(1)));
@@ -378,7 +384,7 @@ impl PendingTimers {
         }
         stored.v2_timers.sort_by_key(|(timer_id, _)| timer_id.0.cast_signed());
         // Without timers, no later result depends on the clock.
-        let adopted_from = self.clock.adopted_from.filter(|_| !stored.v2_timers.is_empty());
+        let adopted_from = self.get_adoption_start();
         if adopted_from.is_some() || !stored.v3_items.is_empty() {
             stored.v3_items.push(StoredItem::Clock(TimerClock { adopted_from, ..self.clock }));
         }

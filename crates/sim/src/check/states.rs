@@ -2,14 +2,16 @@
 //!
 //! A position's chain hash names one history. The first instance at a position has folded its last
 //! transaction, from a state that was compared in turn, so it equals one uninterrupted fold.
+//!
+//! The hash omits which timers of format version 2 a migration has adopted. A withdrawal can change
+//! that for an uncommitted migration, so folds are compared only with those that adopted the same.
 
-use std::{
-    cell::RefCell,
-    collections::{BTreeMap, btree_map::Entry},
-};
+use std::{cell::RefCell, collections::BTreeMap};
 
 use tailfold_agent::StateOrigin;
-use tailfold_protocol::{Digest, agent::AgentMessage, delta::StepDelta, message::Message};
+use tailfold_protocol::{
+    Digest, Timestamp, agent::AgentMessage, delta::StepDelta, message::Message,
+};
 use tailfold_runtime::Workload;
 
 use super::{Check, Violation};
@@ -19,8 +21,8 @@ const MAX_COMPARED_MEMORY_BYTES: usize = 2 << 20;
 
 #[derive(Default)]
 pub struct StateMonitor {
-    /// The state digest by chain hash.
-    digests: BTreeMap<Digest, Digest>,
+    /// The state digest by chain hash and by the start of the adoption.
+    digests: BTreeMap<Digest, BTreeMap<Option<Timestamp>, Digest>>,
     compared_counts: BTreeMap<StateOrigin, u64>,
     violation: Option<String>,
 }
@@ -40,17 +42,21 @@ impl StateMonitor {
             return;
         }
         let (position, actual) = (workload.get_position(), workload.compute_state_digest());
-        MONITOR.with_borrow_mut(|monitor| match monitor.digests.entry(position.chain_hash) {
-            Entry::Vacant(entry) if origin == StateOrigin::Fold => drop(entry.insert(actual)),
-            Entry::Vacant(_) => {}
-            Entry::Occupied(expected) if *expected.get() == actual => {
-                *monitor.compared_counts.entry(origin).or_default() += 1;
-            }
-            Entry::Occupied(_) => {
-                let detail = format!(
-                    "the state from {origin:?} at {position:?} differs from the folded one"
-                );
-                monitor.violation.get_or_insert(detail);
+        let adoption_start = workload.get_timers().get_adoption_start();
+        MONITOR.with_borrow_mut(|monitor| {
+            let folded = monitor.digests.entry(position.chain_hash).or_default();
+            match folded.get(&adoption_start) {
+                None if origin == StateOrigin::Fold => drop(folded.insert(adoption_start, actual)),
+                None if folded.is_empty() => {}
+                Some(expected) if *expected == actual => {
+                    *monitor.compared_counts.entry(origin).or_default() += 1;
+                }
+                _ => {
+                    let detail = format!(
+                        "the state from {origin:?} at {position:?} differs from the folded one"
+                    );
+                    monitor.violation.get_or_insert(detail);
+                }
             }
         });
     }

@@ -47,25 +47,40 @@ fn start_in_version_4(seed: u64, log_node_count: u32) -> Result<Simulation, Viol
     })
 }
 
+/// Damages each of the leader's files with one of `extensions`, while a follower lags.
+fn require_catch_up_beside_damage(
+    simulation: &mut Simulation,
+    nodes: &[NodeId],
+    extensions: &[&str],
+) -> Result<(), Violation> {
+    simulation.create_lagging_majority(nodes)?;
+    for extension in extensions {
+        let paths = simulation.list_shard_files(nodes[0], extension);
+        assert!(!paths.is_empty(), "the leader has no {extension} file");
+        for path in paths {
+            simulation.world.get_host(nodes[0]).disk.flip_bit(&path, 200);
+        }
+    }
+    simulation.heal_network();
+    simulation.wait_for_message(nodes[1], |body| matches!(body, RaftBody::Compacted { .. }))?;
+    simulation.require_progress()?;
+    simulation.start_node(nodes[2])?;
+    simulation.require_convergence()
+}
+
+#[test]
+fn a_follower_catches_up_from_a_leader_with_damaged_workload_runs() {
+    run_scenario(3, 3, |simulation, nodes| {
+        require_catch_up_beside_damage(simulation, nodes, &["workloads"])
+    });
+}
+
 #[test]
 fn a_follower_catches_up_from_a_leader_with_damaged_workload_runs_and_modules() {
     run_scenario_from(
         |seed| start_in_version_4(seed, 3),
         |simulation, nodes| {
-            simulation.create_lagging_majority(nodes)?;
-            for extension in ["workloads", "blob"] {
-                let paths = simulation.list_shard_files(nodes[0], extension);
-                assert!(!paths.is_empty(), "the leader has no {extension} file");
-                for path in paths {
-                    simulation.world.get_host(nodes[0]).disk.flip_bit(&path, 200);
-                }
-            }
-            simulation.heal_network();
-            simulation
-                .wait_for_message(nodes[1], |body| matches!(body, RaftBody::Compacted { .. }))?;
-            simulation.require_progress()?;
-            simulation.start_node(nodes[2])?;
-            simulation.require_convergence()
+            require_catch_up_beside_damage(simulation, nodes, &["workloads", "blob"])
         },
     );
 }

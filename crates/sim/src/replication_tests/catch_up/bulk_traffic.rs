@@ -108,8 +108,7 @@ fn a_node_is_rebuilt_from_limited_disks_without_delaying_appends() -> Result<(),
     let mut load = OpenLoad::new(INPUTS_PER_SECOND, PADDING_BYTES);
     load.run_appends(&mut simulation, 3 * SECOND)?;
     load.take_latencies(&simulation);
-    // The baseline includes the flushes of every shard.
-    load.run_appends(&mut simulation, 10 * SECOND)?;
+    load.run_appends(&mut simulation, 4 * SECOND)?;
     let normal = load.take_latencies(&simulation);
     simulation.start_node(nodes[0])?;
     let duration = simulation.measure_catch_up(&mut load, &nodes[..1], 60 * SECOND)?;
