@@ -62,6 +62,16 @@ tests, 7 failed. With stops of up to 2 s, only the first of them did; eight othe
 
 Six of the seven changed tests that were repeated passed 3 of 3 runs under the same stops. The poisoned workload's did not; see below.
 
+## The first complete runs
+
+| Run | Wall time | CPU time | Withheld | Result |
+|---|---|---|---|---|
+| Cold, beside other builds, at a load of 70 to 390 | 1,716 s | 14,400 s | 82 s | Six tests failed: three by their own set-up, three after other changes |
+| Cold, on an idle machine | 624 s | 15,500 s | 273 s | Passed |
+
+The critical path is the build, at 244 s, and then `cargo test --workspace`, at 380 s. Downloads and system packages were already cached. A run beside a
+process that saturates the disk, and the whole test command on two cores, are still to be made.
+
 ## What remains
 
 - The tests of a poisoned and of a hot neighbor check the promised 15 s with one agent. On two cores of their own, the longest stall was 0.5 to

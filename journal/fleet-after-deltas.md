@@ -80,3 +80,12 @@ The warm-up is not timed, so the length of the late period is unknown, and the f
 - The rolling restart leaves up to 12% of the outputs in its 9 s late.
 - The ledger's median CPU time rose by 16%, and every new run is above the range of 0.4. It has not been profiled.
 - These runs include neither events with large states, nor states above 10 MB, nor a load of 70%.
+
+## A first profile of the ledger's regression
+
+Two alternating pairs of 6 s under `perf`, with the data in memory, took 19.2 and 19.3 CPU seconds per million inputs on 0.4, and 21.2 and 22.0
+now. The lanes and all twelve agents grew alike, and no function of the product stood out. In the second pair, beside the start of a build, the largest growth was
+in the kernel's release of scheduler locks, which suggests more wake-ups. Counting frames and wake-ups for each input is the next step.
+
+Snapshots are now priced by the changed pages. A small state in a memory of 320 KB, as `tailfold new` builds it, therefore gets one
+within 1,050 inputs, which it did not in 0.4. The dry run replays the inputs since that snapshot, so it can cover fewer of them.
