@@ -62,7 +62,7 @@ impl FileObject {
         if storage.get_sources().is_none() {
             return Ok(false);
         }
-        let pieces = storage.read_inherited_object(group, name, size_bytes, hash);
+        let pieces = storage.read_inherited_object(group, name, (size_bytes, hash), 1);
         Ok(skip_damage(archive.upload_object(name, pieces))?.is_some())
     }
 }

@@ -6,7 +6,9 @@ use tailfold_protocol::{
     GroupId, LogIndex, Timestamp,
     backup::{MAX_AWAITED_TIME_LEAD, Period},
 };
-use tailfold_storage::{Archive, Checkpoint, GroupStore, Storage, StorageError, WorkloadVisitor};
+use tailfold_storage::{
+    Archive, Checkpoint, GroupStore, Storage, StorageError, WorkloadVisitor, map_concurrently,
+};
 
 use crate::{
     StampedEntry,
@@ -290,24 +292,14 @@ impl RestorePlan {
     }
 }
 
-/// Each thread stops at its first error.
+/// Makes up to `thread_count` requests to `archive` at once.
 pub(crate) fn map_in_parallel<T: Sync, U: Send, E: Send>(
     archive: &dyn Archive,
     thread_count: usize,
     items: &[T],
     map: impl Fn(&T) -> Result<U, E> + Sync,
 ) -> Result<Vec<U>, E> {
-    let map_items = &|items: &[T]| items.iter().map(&map).collect::<Result<Vec<_>, _>>();
-    if !archive.has_request_latency() || items.is_empty() {
-        return map_items(items);
-    }
-    std::thread::scope(|scope| {
-        let chunks = items.chunks(items.len().div_ceil(thread_count));
-        let threads: Vec<_> = chunks.map(|chunk| scope.spawn(move || map_items(chunk))).collect();
-        let results =
-            threads.into_iter().map(|thread| thread.join().expect("`map` does not panic"));
-        Ok(results.collect::<Result<Vec<_>, _>>()?.into_iter().flatten().collect())
-    })
+    map_concurrently(archive.limit_concurrency(thread_count), items, map)
 }
 
 /// Calls `restore` for each group, with a storage whose reads outlast a short outage of the source.

@@ -23,9 +23,12 @@ impl<T: Send + 'static> KeyReader<T> {
         let send_result = self.0.add_job();
         let is_small = search.count_keys() <= MAX_FOREGROUND_KEY_COUNT
             && self.get_running_count() <= MAX_FOREGROUND_JOB_COUNT;
-        let job = move || send_result((tag, search.find_keys()));
-        executor
-            .spawn(if is_small { JobClass::Foreground } else { JobClass::History }, Box::new(job));
+        let class = match is_small {
+            _ if search.has_remote_files() => JobClass::Archive,
+            true => JobClass::Foreground,
+            false => JobClass::History,
+        };
+        executor.spawn(class, Box::new(move || send_result((tag, search.find_keys()))));
     }
 
     pub fn take_result(&mut self) -> Option<(T, Result<FoundKeys, StorageError>)> {

@@ -17,7 +17,7 @@ pub trait JobClock: Send + Sync {
 
 /// One pass of a job over a file or an object. It has the floor of a repair, because archiving must
 /// keep up with the node's writes.
-pub(crate) struct JobPacing<'a> {
+pub struct JobPacing<'a> {
     storage: &'a Storage,
     network_ticket: BulkTicket,
     disk_ticket: BulkTicket,

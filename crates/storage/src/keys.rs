@@ -4,6 +4,11 @@
 //! sixteen pages a partition. A partition's filter holds the low 16 bits of each of its hashes, so
 //! an absent key costs a disk read in about one of 4,000 runs searched, and a present key costs
 //! one. The filters stay in memory, at 2.4 bytes per key, while the node's quota lasts.
+//!
+//! From format version 5, the filters of a group of partitions are adjacent and follow the group's
+//! pages, so that one request loads them. Earlier, each filter followed its own pages.
+
+mod remote_search;
 
 use std::sync::{Arc, OnceLock};
 
@@ -11,8 +16,10 @@ use serde::{Deserialize, Serialize};
 use tailfold_protocol::{
     InputOffset, LogIndex, Timestamp,
     codec::{decode_sequence, encode_into, encode_value},
+    version::FormatVersion,
 };
 
+pub(crate) use self::remote_search::search_remote_runs;
 use crate::{
     StorageError,
     file::{BlockHandle, Directory, FileKind, FileReader, FileWriter, StoredFile},
@@ -24,6 +31,8 @@ const KEYS_PER_BUCKET: usize = 16;
 const BUCKETS_PER_PAGE: usize = 16;
 const PAGES_PER_PARTITION: usize = 16;
 const BUCKETS_PER_PARTITION: usize = BUCKETS_PER_PAGE * PAGES_PER_PARTITION;
+/// Their filters have about 600 KB, which is within the limit of readahead.
+const PARTITIONS_PER_GROUP: usize = 64;
 /// Each level leaves the filter quota divided by this number to the levels below it.
 const LEVEL_RESERVE_DIVISOR: u64 = 64;
 
@@ -116,8 +125,8 @@ impl KeyRun {
     pub fn write_keys(
         directory: &Arc<Directory>,
         keys: &hashbrown::HashMap<u128, KeyRecord>,
-        first_index: LogIndex,
-        last_index: LogIndex,
+        (first_index, last_index): (LogIndex, LogIndex),
+        version: FormatVersion,
     ) -> Result<Self, StorageError> {
         let mut entries: Vec<_> =
             keys.iter().map(|(&hash, &record)| KeyEntry { hash, record }).collect();
@@ -127,17 +136,17 @@ impl KeyRun {
         let last_time = timestamps.max().unwrap_or_default();
         let extent = KeyRunExtent { first_index, last_index, first_time, last_time, level: 0 };
         let mut entries = entries.into_iter();
-        Self::write_run(directory, keys.len() as u64, extent, || Ok(entries.next()))
+        Self::write_run(directory, keys.len() as u64, (extent, version), || Ok(entries.next()))
     }
 
     /// Merges consecutive runs, oldest first. Keeps the newest record of a hash.
-    pub fn merge_runs(runs: &[Self]) -> Result<Self, StorageError> {
+    pub fn merge_runs(runs: &[Self], version: FormatVersion) -> Result<Self, StorageError> {
         let (first, last) = (&runs[0], &runs[runs.len() - 1]);
         let KeyRunExtent { first_index, first_time, level, .. } = first.extent;
         let extent = KeyRunExtent { first_index, first_time, level: level + 1, ..last.extent };
         let key_count = runs.iter().map(|run| run.key_count).sum();
         let mut cursors = runs.iter().map(RunCursor::open).collect::<Result<Vec<_>, _>>()?;
-        Self::write_run(first.file.get_directory(), key_count, extent, || {
+        Self::write_run(first.file.get_directory(), key_count, (extent, version), || {
             let heads = cursors.iter().rev().filter_map(|cursor| cursor.entries.last());
             let Some(&next) = heads.min_by_key(|entry| entry.hash) else { return Ok(None) };
             for cursor in &mut cursors {
@@ -153,7 +162,7 @@ impl KeyRun {
     fn write_run(
         directory: &Arc<Directory>,
         key_count: u64,
-        extent: KeyRunExtent,
+        (extent, version): (KeyRunExtent, FormatVersion),
         mut next_entry: impl FnMut() -> Result<Option<KeyEntry>, StorageError>,
     ) -> Result<Self, StorageError> {
         let partition_count =
@@ -162,8 +171,9 @@ impl KeyRun {
         let (file, root) = FileWriter::write_file(directory, FileKind::Keys, |writer| {
             let mut pending = next_entry()?;
             let mut page = Vec::new();
-            let mut bucket = 0;
-            for _ in 0..partition_count {
+            let (mut bucket, mut filters) = (0, Vec::new());
+            let group_size = if version >= FormatVersion::V5 { PARTITIONS_PER_GROUP } else { 1 };
+            for written_count in 1..=partition_count {
                 let mut filter = Filter {
                     pages: Default::default(),
                     bucket_ends: Default::default(),
@@ -184,10 +194,15 @@ impl KeyRun {
                     *handle = writer.write_uncompressed_block(&page)?;
                     page.clear();
                 }
-                let handle = writer.write_uncompressed_block(&encode_value(&filter))?;
-                let partition = Partition { handle, filter: OnceLock::new() };
-                partition.retain_filter(directory, extent.level, filter);
-                partitions.push(partition);
+                filters.push(filter);
+                if filters.len() == group_size || written_count == partition_count {
+                    for filter in filters.drain(..) {
+                        let handle = writer.write_uncompressed_block(&encode_value(&filter))?;
+                        let partition = Partition { handle, filter: OnceLock::new() };
+                        partition.retain_filter(directory, extent.level, filter);
+                        partitions.push(partition);
+                    }
+                }
             }
             assert!(pending.is_none(), "the keys of a run are sorted by hash");
             writer.write_value(
@@ -274,6 +289,21 @@ impl KeyRun {
         FileReader::new(&self.file, WriteMode::Buffered)
     }
 
+    fn search_page(
+        &self,
+        reader: &mut FileReader<'_>,
+        page: &BlockHandle,
+        hash: u128,
+    ) -> Result<Option<KeyRecord>, StorageError> {
+        // Pages are not compressed.
+        let stored = reader.read_range(page.offset..page.get_end(), 0)?;
+        page.verify_checksum(stored).map_err(|reason| self.file.report_damage(reason))?;
+        let next = decode_sequence::<KeyEntry>(stored)
+            .find(|entry| !entry.as_ref().is_ok_and(|entry| entry.hash < hash));
+        let next = next.transpose().map_err(|error| self.file.report_damage(error))?;
+        Ok(next.filter(|entry| entry.hash == hash).map(|entry| entry.record))
+    }
+
     fn read_page(
         &self,
         reader: &mut FileReader<'_>,
@@ -339,13 +369,7 @@ impl RunSearch<'_> {
         let Some(page) = filter.find_page(bucket % BUCKETS_PER_PARTITION, hash) else {
             return Ok(None);
         };
-        // Pages are not compressed.
-        let stored = reader.read_range(page.offset..page.get_end(), 0)?;
-        page.verify_checksum(stored).map_err(|reason| run.file.report_damage(reason))?;
-        let next = decode_sequence::<KeyEntry>(stored)
-            .find(|entry| !entry.as_ref().is_ok_and(|entry| entry.hash < hash));
-        let next = next.transpose().map_err(|error| run.file.report_damage(error))?;
-        Ok(next.filter(|entry| entry.hash == hash).map(|entry| entry.record))
+        run.search_page(reader, &page, hash)
     }
 }
 
@@ -353,6 +377,8 @@ impl RunSearch<'_> {
 struct RunCursor<'a> {
     run: &'a KeyRun,
     reader: FileReader<'a>,
+    /// Separate, so that a filter does not evict the pages that `reader` has read ahead.
+    filter_reader: FileReader<'a>,
     partitions: std::slice::Iter<'a, Partition>,
     /// The unread entries of the current partition, last first. Empty at the end of the run.
     entries: Vec<KeyEntry>,
@@ -360,9 +386,15 @@ struct RunCursor<'a> {
 
 impl<'a> RunCursor<'a> {
     fn open(run: &'a KeyRun) -> Result<Self, StorageError> {
-        let reader = FileReader::new(&run.file, WriteMode::Direct);
-        let mut cursor =
-            Self { run, reader, partitions: run.get_partitions()?.iter(), entries: Vec::new() };
+        let [reader, filter_reader] =
+            [(); 2].map(|()| FileReader::new(&run.file, WriteMode::Direct));
+        let mut cursor = Self {
+            run,
+            reader,
+            filter_reader,
+            partitions: run.get_partitions()?.iter(),
+            entries: Vec::new(),
+        };
         cursor.refill_entries()?;
         Ok(cursor)
     }
@@ -374,7 +406,7 @@ impl<'a> RunCursor<'a> {
         {
             let pages = match partition.filter.get() {
                 Some((filter, _)) => filter.pages,
-                None => self.reader.read_value::<Filter>(&partition.handle)?.pages,
+                None => self.filter_reader.read_value::<Filter>(&partition.handle)?.pages,
             };
             for page in &pages {
                 self.entries.extend(self.run.read_page(&mut self.reader, page, u64::MAX)?);
@@ -397,7 +429,7 @@ mod tests {
     const QUOTA_BYTES: u64 = 256 << 10;
     const KEYS_PER_RUN: u64 = 1000;
 
-    fn create_key(number: u64) -> (u128, KeyRecord) {
+    pub(super) fn create_key(number: u64) -> (u128, KeyRecord) {
         let record = KeyRecord {
             offset: InputOffset(number),
             timestamp: Timestamp(1),
@@ -424,11 +456,19 @@ mod tests {
         let mut runs = Vec::<KeyRun>::new();
         for end in (1..=RUN_COUNT).map(|run_count| run_count * KEYS_PER_RUN) {
             let keys = (end - KEYS_PER_RUN..end).map(create_key).collect();
-            runs.push(KeyRun::write_keys(&directory, &keys, LogIndex(end), LogIndex(end)).unwrap());
+            runs.push(
+                KeyRun::write_keys(
+                    &directory,
+                    &keys,
+                    (LogIndex(end), LogIndex(end)),
+                    FormatVersion::LATEST,
+                )
+                .unwrap(),
+            );
             while let Some(group) = runs.last_chunk::<4>()
                 && group[0].extent.level == group[3].extent.level
             {
-                let merged = KeyRun::merge_runs(group).unwrap();
+                let merged = KeyRun::merge_runs(group, FormatVersion::LATEST).unwrap();
                 runs.splice(runs.len() - 4.., [merged]);
             }
             for number in (0..2 * end).step_by(end as usize / 100 + 1) {
@@ -444,7 +484,13 @@ mod tests {
         runs.truncate(1);
         runs[0].load_filters().unwrap();
         let keys = (0..5 * KEYS_PER_RUN).map(create_key).collect();
-        let run = KeyRun::write_keys(&directory, &keys, LogIndex(0), LogIndex(0)).unwrap();
+        let run = KeyRun::write_keys(
+            &directory,
+            &keys,
+            (LogIndex(0), LogIndex(0)),
+            FormatVersion::LATEST,
+        )
+        .unwrap();
         let partitions = run.get_partitions().unwrap();
         assert!(partitions.iter().all(|partition| partition.filter.get().is_some()));
     }

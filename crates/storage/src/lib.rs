@@ -4,6 +4,7 @@
 mod archive;
 mod blob_store;
 mod cache;
+mod concurrency;
 mod config;
 mod download;
 mod error;
@@ -30,16 +31,17 @@ pub mod wal;
 mod workloads;
 
 pub use archive::{
-    Archive, ArchiveOpener, BackupContents, MemoryArchive, OBJECT_PIECE_BYTES, ObjectStores,
-    ObjectUpdate, SourceArchive, Sources,
+    Archive, ArchiveLocation, ArchiveOpener, BackupContents, MemoryArchive, OBJECT_PIECE_BYTES,
+    ObjectStores, ObjectUpdate, PartChecksums, SourceArchive, Sources,
 };
 pub use blob_store::{BLOB_DIRECTORY, BlobHandle, BlobStore, get_blob_object_name};
+pub use concurrency::{map_concurrently, visit_concurrently};
 pub use config::StoreConfig;
 pub use download::ImportStep;
 pub use error::StorageError;
 pub use file::STORE_FORMAT_VERSION;
 pub use inspect::{FileReport, StoreReport, inspect_store, read_stored_checkpoint};
-pub use job_pacing::JobClock;
+pub use job_pacing::{JobClock, JobPacing};
 pub use keys::KeyRecord;
 pub use manifest::{Checkpoint, ExpiredObject};
 pub use manual_executor::ManualExecutor;

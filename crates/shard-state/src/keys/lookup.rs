@@ -32,6 +32,11 @@ impl FileSearch {
         self.searches.len()
     }
 
+    /// Returns whether it can wait for the source of a restore.
+    pub fn has_remote_files(&self) -> bool {
+        self.files.has_remote_files()
+    }
+
     /// Reads the files.
     pub fn find_keys(self) -> Result<FoundKeys, StorageError> {
         self.files.find_keys(self.searches).map(FoundKeys::from_iter)

@@ -22,17 +22,18 @@ use tokio::{runtime::Runtime, time::Instant};
 use url::Url;
 
 use super::{
-    Archive, ArchiveOpener, ObjectUpdate,
+    Archive, ArchiveLocation, ArchiveOpener, ObjectUpdate, PartChecksums,
     directory::ArchiveDirectory,
     host_resolver::HostResolver,
     identity::{MARKER_NAME, PROBE_NAME},
-    s3::configure_s3,
+    s3::create_s3_clients,
+    s3_copy::S3Copier,
     skip_missing,
 };
 use crate::StorageError;
 
 /// S3 requires at least 5 MiB in each part except the last.
-const PART_SIZE_BYTES: usize = 8 << 20;
+pub(super) const PART_SIZE_BYTES: usize = 8 << 20;
 /// A read times out after this long, plus its duration at `MIN_READ_BYTES_PER_SECOND`.
 const READ_TIMEOUT: Duration = Duration::from_secs(2);
 const MIN_READ_BYTES_PER_SECOND: u64 = 512 << 10;
@@ -64,6 +65,9 @@ struct ObjectStoreArchive {
     resolver: Arc<HostResolver>,
     /// Writes the objects of a `file:` URL, because `store` cannot set their permissions.
     directory: Option<ArchiveDirectory>,
+    /// `Some` for an `s3:` URL.
+    copier: Option<S3Copier>,
+    location: ArchiveLocation,
     /// The error of the last read, if it failed.
     read_failure: Mutex<Option<String>>,
     /// When the store last answered that an object is missing.
@@ -84,9 +88,12 @@ impl ObjectStoreArchive {
             .filter(|url| url.username().is_empty() && url.password().is_none());
         let url = url.ok_or(URL_ERROR)?;
         let resolver = Arc::<HostResolver>::default();
+        let mut copier = None;
         let (store, directory): (Box<dyn ObjectStore>, _) = match (url.scheme(), url.host_str()) {
             ("s3", Some(bucket)) => {
-                (Box::new(configure_s3(config, bucket, resolver.clone())?.build()?), None)
+                let clients = create_s3_clients(config, bucket, resolver.clone())?;
+                copier = Some(clients.1);
+                (Box::new(clients.0), None)
             }
             ("file", None) => {
                 if config.kms_key_id.is_some() {
@@ -107,12 +114,20 @@ impl ObjectStoreArchive {
             .thread_name("archive")
             .enable_all()
             .build()?;
+        // AWS copies between its regions too.
+        let endpoint = config.endpoint.as_deref().unwrap_or_default().trim_end_matches('/');
+        let location = ArchiveLocation {
+            store: format!("{}:{endpoint}", url.scheme()),
+            path: format!("{}/{prefix}", url.host_str().unwrap_or_default()),
+        };
         let (read_failure, not_found_at, probe_lock) = Default::default();
         Ok(Self {
             store,
             prefix,
             resolver,
             directory,
+            copier,
+            location,
             read_failure,
             not_found_at,
             has_reported_refusal_as_missing: false.into(),
@@ -124,6 +139,16 @@ impl ObjectStoreArchive {
     fn get_path(&self, name: &str) -> io::Result<Path> {
         self.directory.as_ref().map(ArchiveDirectory::require_root).transpose()?;
         Ok(self.prefix.parts().chain(Path::from(name).parts()).collect())
+    }
+
+    fn copy_file(
+        &self,
+        directory: &ArchiveDirectory,
+        source: &ArchiveLocation,
+        name: &str,
+    ) -> io::Result<bool> {
+        let source = Path::parse(format!("{}/{name}", source.path)).map_err(io::Error::other)?;
+        directory.copy_file(&get_file_path(&source)?, &get_file_path(&self.get_path(name)?)?)
     }
 
     /// Without `s3:ListBucket`, S3 refuses the read of a missing object. An object is missing if a
@@ -226,7 +251,11 @@ impl ObjectStoreArchive {
     }
 
     fn wait_for<T>(&self, request: impl Future<Output = object_store::Result<T>>) -> io::Result<T> {
-        Ok(self.runtime.as_ref().expect("the archive is not being dropped").block_on(request)?)
+        Ok(self.get_runtime().block_on(request)?)
+    }
+
+    fn get_runtime(&self) -> &Runtime {
+        self.runtime.as_ref().expect("the archive is not being dropped")
     }
 }
 
@@ -319,6 +348,46 @@ impl Archive for ObjectStoreArchive {
         }
     }
 
+    fn get_location(&self) -> Option<ArchiveLocation> {
+        Some(self.location.clone())
+    }
+
+    fn copy_object(
+        &self,
+        source: &ArchiveLocation,
+        name: &str,
+        size_bytes: u64,
+        request_count: usize,
+    ) -> io::Result<bool> {
+        match (&self.copier, &self.directory) {
+            (Some(copier), _) => {
+                let paths =
+                    [source, &self.location].map(|location| format!("{}/{name}", location.path));
+                copier.copy_object(
+                    self.get_runtime(),
+                    (&paths[0], &paths[1]),
+                    size_bytes,
+                    request_count,
+                )
+            }
+            (None, Some(directory)) => self.copy_file(directory, source, name),
+            (None, None) => unreachable!("the URL names a bucket or a directory"),
+        }
+    }
+
+    fn read_part_checksums(
+        &self,
+        name: &str,
+        size_bytes: u64,
+    ) -> io::Result<Option<PartChecksums>> {
+        let Some(copier) = &self.copier else { return Ok(None) };
+        copier.read_part_checksums(
+            self.get_runtime(),
+            &format!("{}/{name}", self.location.path),
+            size_bytes,
+        )
+    }
+
     fn has_reported_refusal_as_missing(&self) -> bool {
         self.has_reported_refusal_as_missing.load(Ordering::Relaxed)
     }
@@ -368,6 +437,20 @@ impl Archive for PinnedArchive {
 
     fn delete_object(&self, name: &str) -> io::Result<()> {
         self.directory.delete_file(&self.resolve_name(name)?)
+    }
+
+    fn get_location(&self) -> Option<ArchiveLocation> {
+        self.archive.get_location()
+    }
+
+    fn copy_object(
+        &self,
+        source: &ArchiveLocation,
+        name: &str,
+        _: u64,
+        _: usize,
+    ) -> io::Result<bool> {
+        self.archive.copy_file(&self.directory, source, name)
     }
 }
 

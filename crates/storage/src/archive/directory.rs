@@ -70,6 +70,16 @@ impl ArchiveDirectory {
         sync_parent(path)
     }
 
+    /// Returns false if `source` cannot be opened. The kernel lets the file system or the file server
+    /// copy the content if it can.
+    pub fn copy_file(&self, source: &Path, path: &Path) -> io::Result<bool> {
+        let Ok(mut source) = fs::File::open(source) else { return Ok(false) };
+        let mut staged = self.create_upload_file(path)?;
+        io::copy(&mut source, staged.as_file_mut())?;
+        write_pieces(staged, [])?.persist(path)?;
+        sync_parent(path).map(|()| true)
+    }
+
     pub fn create_file(&self, path: &Path, content: Bytes) -> io::Result<()> {
         let staged = self.create_upload_file(path)?;
         write_pieces(staged, [Ok(content)])?.persist_noclobber(path)?;

@@ -19,6 +19,8 @@ pub struct MemoryArchive {
     pub objects: Mutex<BTreeMap<String, Bytes>>,
     /// The objects whose content was read.
     pub read_names: Mutex<BTreeSet<String>>,
+    /// The number of successful calls of `read_range`.
+    pub read_count: Mutex<usize>,
     pub is_down: AtomicBool,
     pub is_corrupting: AtomicBool,
     /// If set, deletions fail after this many have succeeded.
@@ -92,6 +94,7 @@ impl Archive for MemoryArchive {
     fn read_range(&self, name: &str, range: Range<u64>) -> io::Result<Bytes> {
         let content = self.get_content(name)?;
         self.read_names.lock().insert(name.to_owned());
+        *self.read_count.lock() += 1;
         let [start, end] =
             [range.start, range.end].map(|offset| content.len().min(offset as usize));
         Ok(content.slice(start..end))

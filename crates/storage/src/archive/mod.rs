@@ -11,12 +11,14 @@
 //!   later input. So a takeover and the search for an offset never need the archive.
 
 mod client;
+mod copies;
 mod directory;
 mod host_resolver;
 mod identity;
 mod memory;
 mod receipts;
 mod s3;
+mod s3_copy;
 mod sources;
 
 use std::{io, ops::Range, sync::Arc};
@@ -26,6 +28,7 @@ use tailfold_protocol::{GroupId, archive::ArchiveConfig};
 
 pub use self::{
     client::ObjectStores,
+    copies::{ArchiveLocation, PartChecksums},
     memory::MemoryArchive,
     sources::{SourceArchive, Sources},
 };
@@ -79,6 +82,32 @@ pub trait Archive: Send + Sync {
     /// Succeeds if the object does not exist.
     fn delete_object(&self, name: &str) -> io::Result<()>;
 
+    /// Returns `None` if no store can copy from this archive, or into it.
+    fn get_location(&self) -> Option<ArchiveLocation> {
+        None
+    }
+
+    /// Makes the store create or replace the object `name` with that of `source`, which it holds too,
+    /// with up to `request_count` requests at once. Returns false if it refuses, or lacks the source.
+    fn copy_object(
+        &self,
+        _source: &ArchiveLocation,
+        _name: &str,
+        _size_bytes: u64,
+        _request_count: usize,
+    ) -> io::Result<bool> {
+        Ok(false)
+    }
+
+    /// Returns `None` unless the object has `size_bytes` and the store has computed its checksums.
+    fn read_part_checksums(
+        &self,
+        _name: &str,
+        _size_bytes: u64,
+    ) -> io::Result<Option<PartChecksums>> {
+        Ok(None)
+    }
+
     /// For a directory, returns a view that changes only the volume that is mounted there now, and
     /// fails otherwise. Reads use the path as before.
     fn pin_volume(self: Arc<Self>) -> Option<Arc<dyn Archive>> {
@@ -97,6 +126,11 @@ pub trait Archive: Send + Sync {
 }
 
 impl dyn Archive + '_ {
+    /// Returns `request_count`, or 1 if concurrent requests gain nothing, as in the simulator.
+    pub fn limit_concurrency(&self, request_count: usize) -> usize {
+        if self.has_request_latency() { request_count.max(1) } else { 1 }
+    }
+
     /// Like [`Archive::read_range`], for an object that must exist.
     pub fn fetch_range(&self, name: &str, range: Range<u64>) -> Result<Bytes, StorageError> {
         self.read_range(name, range).map_err(|error| StorageError::from_object_read(name, error))

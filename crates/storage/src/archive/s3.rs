@@ -5,16 +5,28 @@
 use std::{sync::Arc, time::Duration};
 
 use object_store::{
-    ClientOptions, RetryConfig,
-    aws::{AmazonS3Builder, AmazonS3ConfigKey as Key, Checksum},
+    BackoffConfig, ClientOptions, RetryConfig,
+    aws::{AmazonS3, AmazonS3Builder, AmazonS3ConfigKey as Key, Checksum},
+    client::{HttpConnector, ReqwestConnector},
 };
 use tailfold_protocol::archive::ArchiveConfig;
 use url::Url;
 
-use super::host_resolver::HostResolver;
+use super::{host_resolver::HostResolver, s3_copy::S3Copier};
 
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(2);
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(20);
+/// If a store throttles a tenth of all requests, one in ten million fails. The delays add up to about
+/// half a second, after which an outage is reported.
+pub(super) const RETRY_CONFIG: RetryConfig = RetryConfig {
+    max_retries: 6,
+    retry_timeout: CONNECT_TIMEOUT,
+    backoff: BackoffConfig {
+        init_backoff: Duration::from_millis(25),
+        max_backoff: Duration::from_millis(125),
+        base: 2.0,
+    },
+};
 
 /// Each pair is one source of credentials, in order of precedence.
 const CREDENTIAL_VARIABLES: [[(&str, Key); 2]; 3] = [
@@ -35,11 +47,11 @@ const OPTIONAL_VARIABLES: [(&str, Key); 6] = [
     ("AWS_EC2_METADATA_SERVICE_ENDPOINT", Key::MetadataEndpoint),
 ];
 
-pub(super) fn configure_s3(
+pub(super) fn create_s3_clients(
     config: &ArchiveConfig,
     bucket: &str,
     resolver: Arc<HostResolver>,
-) -> Result<AmazonS3Builder, String> {
+) -> Result<(AmazonS3, S3Copier), Box<dyn std::error::Error>> {
     let read_setting =
         |(name, key)| Some((key, std::env::var(name).ok().filter(|value| !value.is_empty())?));
     let credentials = (CREDENTIAL_VARIABLES.into_iter())
@@ -58,12 +70,11 @@ pub(super) fn configure_s3(
         .with_allow_http(
             config.endpoint.as_ref().is_some_and(|endpoint| endpoint.starts_with("http://")),
         );
-    let retry =
-        RetryConfig { max_retries: 2, retry_timeout: CONNECT_TIMEOUT, ..RetryConfig::default() };
+    let client = ReqwestConnector::default().connect(&options)?;
     let mut builder = AmazonS3Builder::new()
         .with_bucket_name(bucket)
         .with_client_options(options)
-        .with_retry(retry)
+        .with_retry(RETRY_CONFIG)
         // A bucket with Object Lock refuses an upload without a checksum. The signature needs
         // SHA-256 too, so it is computed once.
         .with_checksum_algorithm(Checksum::SHA256);
@@ -79,9 +90,23 @@ pub(super) fn configure_s3(
     }
     if let Some(endpoint) = &config.endpoint {
         if !Url::parse(endpoint).is_ok_and(|url| matches!(url.scheme(), "http" | "https")) {
-            return Err("endpoint must be an http:// or https:// URL".to_owned());
+            return Err("endpoint must be an http:// or https:// URL".into());
         }
         builder = builder.with_endpoint(endpoint);
     }
-    Ok(builder)
+    let region = builder.get_config_value(&Key::Region).unwrap_or_else(|| "us-east-1".into());
+    let endpoint = match &config.endpoint {
+        Some(endpoint) => endpoint.trim_end_matches('/').to_owned(),
+        None => format!("https://s3.{region}.amazonaws.com"),
+    };
+    let store = builder.build()?;
+    let copier = S3Copier {
+        client,
+        credentials: store.credentials().clone(),
+        region,
+        endpoint,
+        kms_key_id: config.kms_key_id.clone(),
+        lacks_part_checksums: false.into(),
+    };
+    Ok((store, copier))
 }

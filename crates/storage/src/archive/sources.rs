@@ -15,13 +15,19 @@ use parking_lot::Mutex;
 use tailfold_protocol::{GroupId, Timestamp};
 use xxhash_rust::xxh3::Xxh3;
 
-use super::{Archive, OBJECT_PIECE_BYTES, ObjectUpdate, identity::MARKER_NAME};
-use crate::{Storage, StorageError};
+use super::{
+    Archive, ArchiveLocation, OBJECT_PIECE_BYTES, ObjectUpdate, PartChecksums,
+    identity::MARKER_NAME,
+};
+use crate::{Storage, StorageError, map_concurrently, quota::Quota};
 
 /// The time for which a restore repeats a failed read.
 const RETRY_TIMEOUT: Duration = Duration::from_secs(60);
 const MIN_RETRY_DELAY: Duration = Duration::from_millis(100);
 const MAX_RETRY_DELAY: Duration = Duration::from_secs(2);
+/// The limits on what a node has in flight for lookups of keys, and for copies of files to its disk.
+const MAX_LOOKUP_REQUEST_COUNT: u64 = 512;
+const MAX_FETCHED_BYTES: u64 = 256 << 20;
 
 /// The backup from which a cluster was created.
 #[derive(Clone)]
@@ -32,11 +38,19 @@ pub struct Sources {
     pub archives: Vec<SourceArchive>,
     /// The groups whose other replicas have copied all their files.
     copied_groups: Arc<Mutex<BTreeSet<GroupId>>>,
+    pub(crate) lookup_request_quota: Arc<Quota>,
+    pub(crate) fetched_bytes_quota: Arc<Quota>,
 }
 
 impl Sources {
     pub fn new(time: Timestamp, archives: Vec<SourceArchive>) -> Self {
-        Self { time, archives, copied_groups: Arc::default() }
+        Self {
+            time,
+            archives,
+            copied_groups: Arc::default(),
+            lookup_request_quota: Quota::new(MAX_LOOKUP_REQUEST_COUNT),
+            fetched_bytes_quota: Quota::new(MAX_FETCHED_BYTES),
+        }
     }
 
     /// Records whether the peers can replace the files of `group` that the sources refuse.
@@ -147,6 +161,18 @@ impl Archive for SourceArchive {
         Err(ErrorKind::ReadOnlyFilesystem.into())
     }
 
+    fn get_location(&self) -> Option<ArchiveLocation> {
+        self.get_archive().ok()?.get_location()
+    }
+
+    fn read_part_checksums(
+        &self,
+        name: &str,
+        size_bytes: u64,
+    ) -> io::Result<Option<PartChecksums>> {
+        self.get_archive()?.read_part_checksums(name, size_bytes)
+    }
+
     fn has_reported_refusal_as_missing(&self) -> bool {
         self.get_archive().is_ok_and(Archive::has_reported_refusal_as_missing)
     }
@@ -171,7 +197,14 @@ impl Storage {
         self.get_sources().map(|sources| sources.time)
     }
 
-    fn list_source_archives(&self) -> impl Iterator<Item = &dyn Archive> {
+    /// Applies `limit_concurrency` of the first source.
+    pub(crate) fn limit_source_concurrency(&self, request_count: usize) -> usize {
+        self.list_source_archives()
+            .next()
+            .map_or(1, |source| source.limit_concurrency(request_count))
+    }
+
+    pub(super) fn list_source_archives(&self) -> impl Iterator<Item = &dyn Archive> {
         let archives = self.sources.iter().flat_map(|sources| &sources.archives);
         archives.map(|archive| archive as &dyn Archive)
     }
@@ -247,25 +280,38 @@ impl Storage {
         backup.is_independent(archive, group).map_err(io::Error::other)
     }
 
-    /// Returns the pieces of an inherited object. The last one is an error unless it has `hash`.
+    /// Returns the pieces of an inherited object, of which it reads `request_count` at once. The last
+    /// one is an error unless the object has `hash`.
     pub fn read_inherited_object(
         &self,
         group: GroupId,
         name: &str,
-        size_bytes: u64,
-        hash: u128,
+        (size_bytes, hash): (u64, u128),
+        request_count: usize,
     ) -> impl Iterator<Item = Result<Bytes, StorageError>> {
-        let mut hasher = Box::new(Xxh3::new());
-        (0..size_bytes).step_by(OBJECT_PIECE_BYTES as usize).map(move |start| {
-            let end = size_bytes.min(start + OBJECT_PIECE_BYTES);
-            let piece =
-                (self.read_inherited_range(group, name, start..end, SearchOrder::SourcesFirst))
-                    .map_err(|error| StorageError::from_object_read(name, error))?;
-            hasher.update(&piece);
-            if end == size_bytes && hasher.digest128() != hash {
-                return Err(StorageError::new_damaged(name, "its checksum differs"));
+        let request_count = self.limit_source_concurrency(request_count);
+        let read_piece = move |&start: &u64| {
+            let range = start..size_bytes.min(start + OBJECT_PIECE_BYTES);
+            (self.read_inherited_range(group, name, range, SearchOrder::SourcesFirst))
+                .map_err(|error| StorageError::from_object_read(name, error))
+        };
+        let mut offsets = (0..size_bytes).step_by(OBJECT_PIECE_BYTES as usize);
+        let (mut pieces, mut hasher) = (Vec::new().into_iter(), Box::new(Xxh3::new()));
+        std::iter::from_fn(move || {
+            if pieces.len() == 0 {
+                let next_offsets: Vec<_> = offsets.by_ref().take(request_count).collect();
+                match map_concurrently(request_count, &next_offsets, read_piece) {
+                    Ok(next_pieces) => pieces = next_pieces.into_iter(),
+                    Err(error) => return Some(Err(error)),
+                }
             }
-            Ok(piece)
+            let piece = pieces.next()?;
+            hasher.update(&piece);
+            let is_last = pieces.len() == 0 && offsets.clone().next().is_none();
+            if is_last && hasher.digest128() != hash {
+                return Some(Err(StorageError::new_damaged(name, "its checksum differs")));
+            }
+            Some(Ok(piece))
         })
     }
 }

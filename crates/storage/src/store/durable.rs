@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
-use tailfold_protocol::{GroupId, Timestamp};
+use tailfold_protocol::{GroupId, Timestamp, version::FormatVersion};
 
 use super::GroupStore;
 use crate::{
@@ -57,6 +57,11 @@ impl DurableCheckpoint {
 
     pub fn get_group(&self) -> GroupId {
         self.directory.group
+    }
+
+    /// Returns the format version that was active at the checkpoint.
+    pub fn get_version(&self) -> FormatVersion {
+        self.manifest.version
     }
 
     pub fn get_time(&self) -> Timestamp {

@@ -86,7 +86,9 @@ impl SealedMemtable {
                 write_memtable(writer, memtable, directory.storage.config.output_table_size_bytes)
             })
         };
-        let write_keys = || KeyRun::write_keys(directory, &memtable.keys, first_index, last_index);
+        let write_keys = || {
+            KeyRun::write_keys(directory, &memtable.keys, (first_index, last_index), self.version)
+        };
         let blobs = memtable.blobs.iter().map(|(&digest, content)| {
             let (file, content) = FileWriter::write_file(directory, FileKind::Blob, |writer| {
                 writer.write_block(content)

@@ -1,11 +1,15 @@
 //! Lookups of idempotency keys, divided into the part in memory and the part that reads files.
 
-use std::sync::Arc;
+use std::{collections::BTreeMap, sync::Arc};
 
 use tailfold_protocol::{LogIndex, Timestamp};
 
 use super::GroupStore;
-use crate::{KeyRecord, StorageError, keys::KeyRun, manifest::Manifest};
+use crate::{
+    KeyRecord, StorageError,
+    keys::{KeyRun, search_remote_runs},
+    manifest::Manifest,
+};
 
 /// A search for the newest record of `hash`. It can skip the records that the caller does not need.
 #[derive(Clone, Copy, Debug)]
@@ -39,19 +43,39 @@ impl KeyFiles {
         runs.iter().any(|run| run.may_contain(search.hash))
     }
 
+    /// Returns whether a search can wait for the source of a restore.
+    pub fn has_remote_files(&self) -> bool {
+        self.0.remote_files.is_some() && self.0.key_runs.iter().any(|run| run.file.is_remote())
+    }
+
     /// Returns the tag and the record of each search that finds one. Blocks on the disk.
     ///
     /// Each run is opened once and read in hash order, so that searches share its filters and pages.
+    /// All remote runs are searched at once, as soon as one is needed.
     pub fn find_keys<T>(
         &self,
         mut searches: Vec<(T, KeySearch)>,
     ) -> Result<Vec<(T, KeyRecord)>, StorageError> {
         searches.sort_by_key(|(_, search)| search.hash);
-        let mut found = Vec::new();
-        for run in self.0.key_runs.iter().rev() {
+        let (mut found, mut remote_records) = (Vec::new(), BTreeMap::new());
+        for (index, run) in self.0.key_runs.iter().enumerate().rev() {
+            if run.file.is_remote() && !remote_records.contains_key(&run.file.id) {
+                let remote_runs =
+                    self.0.key_runs[..=index].iter().filter(|run| run.file.is_remote());
+                let list_hashes = |run| {
+                    let needed = searches.iter().filter(|(_, search)| search.needs_run(run));
+                    (run, needed.map(|(_, search)| search.hash).collect())
+                };
+                remote_records =
+                    search_remote_runs(&remote_runs.map(list_hashes).collect::<Vec<_>>())?;
+            }
             let (mut run_search, mut unresolved) = (run.start_search(), Vec::new());
             for (tag, search) in searches.into_iter().filter(|(_, search)| search.needs_run(run)) {
-                match run_search.find_key(search.hash)? {
+                let record = match remote_records.get(&run.file.id) {
+                    Some(records) => records.get(&search.hash).copied(),
+                    None => run_search.find_key(search.hash)?,
+                };
+                match record {
                     Some(record) => found.push((tag, record)),
                     None => unresolved.push((tag, search)),
                 }

@@ -65,10 +65,10 @@ impl GroupStore {
             return Some(());
         }
         let inputs = policy::select_key_merge(&self.manifest.key_runs, &self.times)?.to_vec();
-        let directory = self.directory.clone();
+        let (directory, version) = (self.directory.clone(), self.manifest.version);
         self.scheduler.spawn_job(Task::MaintainKeys, JobClass::Maintenance, move || {
             check_free_space(&directory, inputs.iter().map(|run| &run.file))?;
-            let merged = KeyRun::merge_runs(&inputs)?;
+            let merged = KeyRun::merge_runs(&inputs, version)?;
             Ok(Box::new(move |store| {
                 if let Some(range) =
                     find_files(&store.manifest.key_runs, &inputs, |run| run.file.id)

@@ -2,10 +2,10 @@
 //!
 //! Until a file is copied it is *remote*, and each read fetches its range from the archive.
 
-use std::{collections::BTreeMap, path::Path, sync::Arc};
+use std::{cmp::Reverse, collections::BTreeMap, convert::Infallible, path::Path, sync::Arc};
 
 use rand::seq::SliceRandom;
-use tailfold_protocol::{GroupId, LogIndex};
+use tailfold_protocol::{GroupId, LogIndex, machine::JobClass};
 
 use super::{
     GroupStore,
@@ -13,12 +13,18 @@ use super::{
     maintenance::check_free_space,
 };
 use crate::{
-    Checkpoint, ManualExecutor, Storage, StorageError, WorkloadVisitor,
+    Checkpoint, JobPacing, ManualExecutor, OBJECT_PIECE_BYTES, Storage, StorageError,
+    WorkloadVisitor,
     file::{Directory, FileKind, FileReader, FileWriter, StoredFile},
     fs::WriteMode,
     manifest::Manifest,
+    map_concurrently,
     segment::Stage,
 };
+
+/// The limits of one job that copies files to the disk. A larger file has a job of its own.
+const MAX_FILES_PER_JOB: usize = 32;
+const MAX_BYTES_PER_JOB: u64 = 64 << 20;
 
 impl GroupStore {
     /// Replaces the content of `path` with a checkpoint, and opens it for the replay of its entries.
@@ -76,7 +82,9 @@ impl GroupStore {
         let is_essential = |file: &&Arc<StoredFile>| {
             file.is_remote() && (is_metadata || file.kind == FileKind::Workloads)
         };
-        self.manifest.list_files().filter(is_essential).try_for_each(|file| fetch_file(file))
+        let files: Vec<_> = self.manifest.list_files().filter(is_essential).collect();
+        let thread_count = self.directory.storage.limit_source_concurrency(MAX_FILES_PER_JOB);
+        map_concurrently(thread_count, &files, |file| fetch_file(file, 1, None)).map(drop)
     }
 
     pub fn count_remote_files(&self) -> u64 {
@@ -91,28 +99,33 @@ impl GroupStore {
 
     pub(super) fn start_file_fetch(&mut self) -> Option<()> {
         self.manifest.remote_files.as_ref()?;
-        let Some(file) = select_remote_file(&self.manifest).cloned() else {
+        let (storage, mut files) = (&self.directory.storage, list_remote_files(&self.manifest));
+        if files.is_empty() {
             if self.count_remote_files() > 0 {
                 return self.retry_damaged_files();
             }
             self.edit_manifest(|manifest| manifest.remote_files = None);
             return None;
-        };
+        }
+        files.truncate(storage.limit_source_concurrency(MAX_FILES_PER_JOB));
+        let sum_sizes =
+            |files: &[Arc<StoredFile>]| files.iter().map(|file| file.size_bytes).sum::<u64>();
+        while files.len() > 1 && sum_sizes(&files) > MAX_BYTES_PER_JOB {
+            files.pop();
+        }
+        let size_bytes = sum_sizes(&files).min(MAX_BYTES_PER_JOB);
+        let quota = storage.get_sources().map(|sources| &sources.fetched_bytes_quota);
+        let permit = quota.map(|quota| quota.try_acquire(size_bytes, 0));
+        if matches!(permit, Some(None)) {
+            self.scheduler.delay_task(Task::FetchFiles, storage.config.retry_delay / 4);
+            return None;
+        }
         let manifest = self.manifest.clone();
-        self.spawn_archive_job(Task::FetchFiles, move || {
-            check_free_space(file.get_directory(), [&file].into_iter())?;
-            match fetch_file(&file) {
-                Err(error @ StorageError::DamagedObject { .. }) => {
-                    let error = file.report_damage(error);
-                    // A deleted source takes many files. One repair then replaces them all.
-                    for other in manifest.list_files().filter(|other| other.is_remote()) {
-                        drop(FileReader::new(other, WriteMode::Buffered).read_range(0..1, 0));
-                    }
-                    Err(error)
-                }
-                result => result.map(|()| Box::new(|_: &mut Self| ()) as Completion),
-            }
-        })
+        self.scheduler.spawn_job(Task::FetchFiles, JobClass::Archive, move || {
+            let _permit = permit;
+            fetch_files(&manifest, &files).map(|()| Box::new(|_: &mut Self| ()) as Completion)
+        });
+        Some(())
     }
 
     /// Fetches the remote files although they were damaged, because an operator can put an object back.
@@ -125,7 +138,7 @@ impl GroupStore {
         self.spawn_archive_job(Task::FetchFiles, move || {
             let result = files.iter().try_for_each(|file| {
                 check_free_space(file.get_directory(), [file].into_iter())?;
-                fetch_file(file)
+                fetch_file(file, 1, None)
             });
             match result {
                 Err(StorageError::DamagedObject { .. }) => {
@@ -137,29 +150,74 @@ impl GroupStore {
     }
 }
 
-/// Returns a module or else the newest file, which takeovers and retried appends read most.
-fn select_remote_file(manifest: &Manifest) -> Option<&Arc<StoredFile>> {
+/// Returns the intact remote files: modules, and then the newest first, which takeovers and retried
+/// appends read most.
+fn list_remote_files(manifest: &Manifest) -> Vec<Arc<StoredFile>> {
     let segments =
         manifest.segments.iter().map(|segment| (segment.extent.last_index, &segment.file));
     let key_runs = manifest.key_runs.iter().map(|run| (run.extent.last_index, &run.file));
     let blobs = manifest.blobs.iter().map(|blob| (LogIndex(u64::MAX), &blob.file));
-    (segments.chain(key_runs).chain(blobs))
+    let mut files: Vec<_> = (segments.chain(key_runs).chain(blobs))
         .filter(|(_, file)| file.is_remote() && file.get_damage().is_none())
-        .max_by_key(|(index, _)| *index)
-        .map(|(_, file)| file)
+        .rev()
+        .collect();
+    files.sort_by_key(|(index, _)| Reverse(*index));
+    files.into_iter().map(|(_, file)| file.clone()).collect()
+}
+
+/// Fetches all `files` at once, and marks those that the source has lost. Blocks.
+fn fetch_files(manifest: &Manifest, files: &[Arc<StoredFile>]) -> Result<(), StorageError> {
+    let directory = files[0].get_directory();
+    let (storage, mut is_damaged) = (&directory.storage, false);
+    check_free_space(directory, files.iter())?;
+    let fetch = |file: &Arc<StoredFile>| {
+        // Takeovers wait for the newest files, which are small.
+        let pacing = (file.size_bytes > MAX_BYTES_PER_JOB).then(|| JobPacing::new(storage));
+        let request_count = (MAX_BYTES_PER_JOB / OBJECT_PIECE_BYTES) as usize;
+        Ok::<_, Infallible>(fetch_file(file, request_count, pacing))
+    };
+    let Ok(mut results) = map_concurrently(files.len(), files, fetch);
+    for (file, result) in files.iter().zip(&mut results) {
+        if let Err(error @ StorageError::DamagedObject { .. }) = result {
+            (*error, is_damaged) = (file.report_damage(&*error), true);
+        }
+    }
+    if is_damaged {
+        // A deleted source takes many files. One repair then replaces them all.
+        let others: Vec<_> = manifest.list_files().filter(|other| other.is_remote()).collect();
+        let probe = |other: &&Arc<StoredFile>| {
+            drop(FileReader::new(other, WriteMode::Buffered).read_range(0..1, 0));
+            Ok::<_, Infallible>(())
+        };
+        let Ok(_) =
+            map_concurrently(storage.limit_source_concurrency(MAX_FILES_PER_JOB), &others, probe);
+    }
+    // A failed sync stops the node, so no other error may hide it.
+    let errors = results.into_iter().filter_map(Result::err);
+    errors.min_by_key(|error| !error.is_fatal()).map_or(Ok(()), Err)
 }
 
 /// The file gets its name only when it is complete, so a start that finds the name can trust it.
-fn fetch_file(file: &StoredFile) -> Result<(), StorageError> {
+fn fetch_file(
+    file: &StoredFile,
+    request_count: usize,
+    mut pacing: Option<JobPacing<'_>>,
+) -> Result<(), StorageError> {
     let Some(name) = file.get_remote_name() else { return Ok(()) };
     let (directory, path) = (file.get_directory(), file.get_path());
     let temporary_file = directory.allocate_file(file.kind);
     let temporary_path = temporary_file.get_path();
     let mut writer = FileWriter::create(directory, temporary_path.clone())?;
+    let content = (file.size_bytes, file.hash);
     for piece in
-        directory.storage.read_inherited_object(directory.group, name, file.size_bytes, file.hash)
+        directory.storage.read_inherited_object(directory.group, name, content, request_count)
     {
-        writer.write_bytes(&piece?)?;
+        let piece = piece?;
+        if let Some(pacing) = &mut pacing {
+            pacing.wait_for_network(piece.len() as u64);
+            pacing.wait_for_disk(piece.len() as u64);
+        }
+        writer.write_bytes(&piece)?;
     }
     writer.finish()?;
     let rename = || directory.storage.file_system.rename_file(&temporary_path, &path);
