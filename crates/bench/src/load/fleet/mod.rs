@@ -2,6 +2,7 @@
 
 pub mod barrier;
 pub mod calibration;
+pub mod state_sizes;
 
 use rand::{RngExt, SeedableRng, rngs::Xoshiro256PlusPlus};
 use rand_distr::StandardNormal;
@@ -43,12 +44,6 @@ pub fn scale_options(
     options
 }
 
-/// Returns the size at `quantile` of a Pareto distribution with the shape 1/2 between the bounds.
-/// Its mean is their geometric mean, which is 4.5 MB for 100 KB and 200 MB.
-fn compute_state_bytes(quantile: f64, min_bytes: f64, max_bytes: f64) -> u64 {
-    (min_bytes / (1.0 - quantile * (1.0 - (min_bytes / max_bytes).sqrt())).powi(2)) as u64
-}
-
 /// Gives the workloads of the steady profile their own costs, states and times of activity.
 pub fn diversify_workloads(options: &LoadOptions, workloads: &mut [WorkloadSpec], seed: u64) {
     let mut random = Xoshiro256PlusPlus::seed_from_u64(!seed);
@@ -58,14 +53,12 @@ pub fn diversify_workloads(options: &LoadOptions, workloads: &mut [WorkloadSpec]
         .map(|(rank, spec)| (spec.weight.ln() + random.sample::<f64, _>(StandardNormal), rank))
         .collect();
     size_order.sort_by(|left, right| left.0.total_cmp(&right.0));
-    let min_bytes = options.state_size.max(1) as f64;
-    let max_bytes = options.large_state_size.map_or(min_bytes, |size_bytes| size_bytes as f64);
-    for (index, &(_, rank)) in size_order.iter().enumerate() {
+    let sizes = state_sizes::list_state_sizes(options, workloads.len());
+    for (size_bytes, (_, rank)) in sizes.into_iter().zip(size_order) {
         let workload = &mut workloads[rank];
         let inputs_per_s = workload.weight * options.get_rate() as f64;
-        let quantile = (index as f64 + 0.5) / size_order.len() as f64;
         let scorer = workload.traffic.scorer.as_mut().expect("the fleet's guest is a scorer");
-        scorer.word_count = table.count_words(compute_state_bytes(quantile, min_bytes, max_bytes));
+        scorer.word_count = table.count_words(size_bytes);
         scorer.work_us *= draw_cost_factor(random.random());
         scorer.cost_shift = Some(CostShift {
             seed: random.random(),
@@ -148,6 +141,16 @@ mod tests {
         assert!((157.0..173.0).contains(&total_cores), "{total_cores}");
         let last = scorers().next_back().unwrap();
         assert_ne!(last.compute_work_us(0), last.compute_work_us(100_000));
+    }
+
+    #[test]
+    fn the_states_add_up_to_the_total_size() {
+        let (_, workloads) = plan_workloads("--total-state-size 16GB");
+        let scorers = || workloads.iter().map(|spec| spec.traffic.scorer.as_ref().unwrap());
+        let sizes = || scorers().map(|scorer| 8 * u64::from(scorer.word_count));
+        assert!(sizes().sum::<u64>().abs_diff(16_000_000_000) < 1_000_000);
+        assert_eq!(sizes().min().unwrap() / 1000, 100);
+        assert!((100..=200).contains(&(sizes().max().unwrap() / 1_000_000)));
     }
 
     #[test]
