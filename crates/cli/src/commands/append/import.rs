@@ -9,6 +9,7 @@ use tailfold_protocol::{
     AppId, Error,
     codec::encode_value,
     import::{ImportExtension, ImportRef, ImportStatus, MAX_IMPORT_COUNT},
+    limits::MAX_KEY_BYTES,
     records::hash_payload,
 };
 
@@ -32,6 +33,8 @@ pub(super) struct Import {
     reference: ImportRef,
     /// Release 0.4 named an import by the hash of its first record.
     reference_v4: ImportRef,
+    /// The token's key prefix, if a line names its workload and no earlier run has stored its records.
+    unrecorded_scope: Option<String>,
     prefix: String,
     record_count: u64,
     /// Of the prefix and those records.
@@ -70,7 +73,11 @@ impl Import {
         let (reference, status) = loop {
             let scope = &key[..scope_bytes];
             let id = hash_payload(&encode_value(&(prefix, scope, has_workload)));
-            let reference = ImportRef { app, key: scope.into(), id };
+            // The suffix spreads the imports of one scope over the shards, each of which has a limit.
+            let mut key_in_scope =
+                if has_workload { scope.into() } else { format!("{scope}#{id:x}") };
+            key_in_scope.truncate(MAX_KEY_BYTES.max(scope_bytes));
+            let reference = ImportRef { app, key: key_in_scope, id };
             match block_on(client.find_import(&reference)) {
                 Err(Error::PermissionDenied(_)) if scope_bytes < key.len() => {
                     scope_bytes = key.ceil_char_boundary(scope_bytes + 1);
@@ -88,6 +95,8 @@ impl Import {
             client: client.clone(),
             reference,
             reference_v4,
+            unrecorded_scope: (!has_workload && earlier.file_hash.is_none())
+                .then(|| key[..scope_bytes].into()),
             prefix: prefix.clone(),
             record_count: 0,
             hash: 0,
@@ -126,6 +135,16 @@ impl Import {
             hashes.push(self.hash);
         }
         self.update_agreement();
+    }
+
+    /// Returns the key prefix of the workloads that can have records of a run that stored no hash.
+    pub fn get_unrecorded_scope(&self) -> Option<&str> {
+        self.unrecorded_scope.as_deref()
+    }
+
+    /// Makes the next [`Self::store_records`] fail if the keys of an earlier run have expired.
+    pub fn require_expiry_check(&mut self) {
+        self.needs_expiry_check = true;
     }
 
     /// Call if lookups have found every record that this run has read and not stored.

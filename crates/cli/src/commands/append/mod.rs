@@ -10,6 +10,7 @@ mod interrupt;
 mod key_range;
 mod prefix;
 mod source;
+mod unrecorded_runs;
 mod wait;
 
 use std::{path::PathBuf, time::Duration};

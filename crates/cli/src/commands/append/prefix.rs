@@ -13,7 +13,10 @@ use tailfold_protocol::{
     records::{AppendRecord, KeyQuery, KeyQueryBatch, KeyStatus, hash_payload},
 };
 
-use super::import::{EXPIRY_MESSAGE, Import, ImportName};
+use super::{
+    import::{EXPIRY_MESSAGE, Import, ImportName},
+    unrecorded_runs::RecordSearch,
+};
 
 const FULL_LOOKUP_BYTES: usize = 1 << 20;
 
@@ -86,6 +89,10 @@ pub(super) struct PrefixKeys {
     import: Option<Import>,
     /// Whether a lookup has found an unused key, whose record `import` has not stored.
     has_new_record: bool,
+    /// Whether a lookup has found a used key with the prefix.
+    has_saved_record: bool,
+    /// The result of the [`RecordSearch`], once there was one.
+    unrepeated_workloads: Option<Vec<String>>,
 }
 
 impl PrefixKeys {
@@ -110,6 +117,8 @@ impl PrefixKeys {
             found_records: Vec::new(),
             import: None,
             has_new_record: false,
+            has_saved_record: false,
+            unrepeated_workloads: None,
         }
     }
 
@@ -196,6 +205,7 @@ impl PrefixKeys {
             } else if let Some(index) = workload_index {
                 self.workloads[index].record_status(status)?;
                 self.has_new_record |= matches!(status, KeyStatus::Unused { .. });
+                self.has_saved_record |= matches!(status, KeyStatus::Used { .. });
             }
             if let KeyStatus::Used { offset, timestamp, .. } = status {
                 let receipt = Receipt { offset, timestamp, is_duplicate: true };
@@ -216,6 +226,14 @@ impl PrefixKeys {
     /// those must wait for the input to repeat the records of an earlier run. Blocks.
     pub(super) fn store_new_records(&mut self) -> anyhow::Result<Option<String>> {
         self.check_queued_records()?;
+        if let Some(key) = self.find_unrepeated_workload()? {
+            return Ok(Some(format!(
+                "the input lacks a record that an earlier run with this --idempotency-prefix saved in workload \
+                 {key:?}: its line was removed, its workload key was changed, or this is another input; restore \
+                 the earlier lines and put new ones at the end, or use another --idempotency-prefix for an \
+                 unrelated input"
+            )));
+        }
         let Some(import) = &mut self.import else { return Ok(None) };
         if !self.has_new_record {
             import.confirm_saved_records();
@@ -224,6 +242,28 @@ impl PrefixKeys {
         }
         self.has_new_record = false;
         Ok(None)
+    }
+
+    /// If the input continues a run that stored no hash, returns a workload in which that run has saved
+    /// more records than the input has so far. Blocks.
+    fn find_unrepeated_workload(&mut self) -> Result<Option<&String>, Error> {
+        let continues_run = self.has_saved_record && self.has_new_record;
+        let Some(import) = self.import.as_mut().filter(|_| continues_run) else { return Ok(None) };
+        let Some(key_prefix) = import.get_unrecorded_scope() else { return Ok(None) };
+        let format_next_key = &|key: &str| {
+            let workload = self.workload_indexes.get(key).map(|index| &self.workloads[*index]);
+            let number = workload.map_or(0, |workload| workload.record_count) + 1;
+            format!("{}:{number}", self.name.prefix)
+        };
+        let search = RecordSearch { client: &self.client, app: self.name.app, format_next_key };
+        match &mut self.unrepeated_workloads {
+            Some(workloads) => block_on(search.update_result(workloads))?,
+            None => {
+                self.unrepeated_workloads = Some(block_on(search.search_application(key_prefix))?);
+                import.require_expiry_check();
+            }
+        }
+        Ok(self.unrepeated_workloads.as_ref().and_then(|workloads| workloads.last()))
     }
 
     /// Ends the check of a whole file, and starts the pass that sends it. That pass looks up only the

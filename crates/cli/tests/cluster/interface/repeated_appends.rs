@@ -166,6 +166,26 @@ async fn saves_nothing_after_every_workload_key_has_changed() {
     assert_eq!(read_inputs(&fixture).await, ["ab", "", ""]);
 }
 
+/// Release 0.4 stored no hash for a pipe.
+#[tokio::test]
+async fn continues_a_run_without_a_stored_hash_only_with_all_of_its_records() {
+    let mut fixture = Fixture::start().await;
+    append_numbered(&fixture, "x", 1, "ac").await;
+    append_numbered(&fixture, "y", 1, "b").await;
+    let token = fixture.run_checked("token create importer --role producer --app echo").await;
+    let admin_token = std::mem::replace(&mut fixture.token, token.trim().into());
+    for (records, workload) in [("xa zb xc", "y"), ("xa yb zc", "x")] {
+        let message = format!("--idempotency-prefix saved in workload {workload:?}");
+        append_file(&fixture, records).await.assert_command_failure(&message);
+        fixture.run_command(COMMAND, &format_lines(records)).await.assert_command_failure(&message);
+    }
+    // The blank lines end the pipe's first batch between the new record and the last saved one.
+    let lines = format_lines("xa zd yb") + &"\n".repeat(2 << 20) + &format_lines("xc");
+    assert_eq!(fixture.run_command(COMMAND, &lines).await.parse_json()["duplicate_count"], 3);
+    fixture.token = admin_token;
+    assert_eq!(read_inputs(&fixture).await, ["ac", "b", "d"]);
+}
+
 #[tokio::test]
 async fn each_named_workload_and_each_key_prefix_has_its_own_import() {
     let mut fixture = Fixture::start().await;
