@@ -24,6 +24,8 @@ pub(crate) struct Caller {
     pub grant: Grant,
     /// Whether the client is known never to give a sequence of one epoch to other records.
     pub has_stable_sequences: bool,
+    /// The version of the connection's `SaslAuthenticate` request, if it had one.
+    pub authentication_version: Option<i16>,
     token_hash: Digest,
 }
 
@@ -34,7 +36,8 @@ impl Caller {
         has_stable_sequences: bool,
     ) -> Result<Self, Error> {
         let grant = broker.client.get_cluster_map().find_grant(&token_hash)?.clone();
-        let caller = Self { broker, grant, has_stable_sequences, token_hash };
+        let caller =
+            Self { broker, grant, has_stable_sequences, authentication_version: None, token_hash };
         caller.check_token().map(|()| caller)
     }
 

@@ -59,6 +59,10 @@ pub(crate) enum ConnectionError {
     Malformed(#[from] anyhow::Error),
     #[error("{api_key:?} version {version} is not supported at this point of a connection")]
     Unsupported { api_key: ApiKey, version: i16 },
+    #[error(
+        "a Produce request has no topic, so kafkajs would take its response for that of its records"
+    )]
+    EmptyProduce,
     #[error("the gateway is isolated, so the client must move to another one")]
     Isolated,
     #[error("the group's offsets can have changed since the connection opened, so it must reopen")]

@@ -75,7 +75,9 @@ pub(crate) async fn authenticate_connection(
                     response.error_message = refusal.clone().into_message();
                 }
                 write_frame(stream, &envelope.encode_response(&response)?).await?;
-                return Ok(result?);
+                let mut caller = result?;
+                caller.authentication_version = Some(envelope.version);
+                return Ok(caller);
             }
             _ => return Err(envelope.build_unsupported_error()),
         };

@@ -62,6 +62,9 @@ impl Appender {
     ) -> Result<PendingProduce, ConnectionError> {
         check_partition_count(&request.body)?;
         let ProduceRequest { transactional_id, acks, topic_data, .. } = request.decode_body()?;
+        if topic_data.is_empty() {
+            return Err(ConnectionError::EmptyProduce);
+        }
         let (mut topics, mut size_bytes) = (Vec::new(), 0);
         for topic in topic_data {
             let mut partitions = Vec::new();

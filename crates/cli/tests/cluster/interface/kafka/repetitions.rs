@@ -2,14 +2,16 @@
 
 use kafka_protocol::{
     ResponseError::{self, *},
-    messages::ProduceRequest,
+    messages::{
+        MetadataRequest, ProduceRequest, TopicName, metadata_request::MetadataRequestTopic,
+    },
 };
 use tailfold_bench::{
     cluster::ManagedCluster,
     kafka_client::{KafkaConnection, build_produce_request},
     load::options::BenchOptions,
 };
-use tailfold_kafka::records::{BatchWriter, IDEMPOTENCY_KEY_HEADER, ProducerSequence};
+use tailfold_kafka::records::{BatchWriter, IDEMPOTENCY_KEY_HEADER};
 
 use super::partial_batches::deploy_and_connect;
 use super::support::{
@@ -378,21 +380,36 @@ async fn an_acknowledgement_does_not_exempt_the_batches_of_an_earlier_connection
     assert_input_count(&fixture, 3).await;
 }
 
-/// kafkajs sends this when a call fails while a later one is in flight to another gateway: it
-/// lowers its counter by one batch, and retries under the later call's sequence with a new
-/// timestamp. Two awaited calls with equal records send the same bytes, and need both saved.
+/// If a call of kafkajs fails while a later one is in flight to another broker id, it retries under
+/// the later call's sequence, which looks like a new record.
 #[tokio::test(flavor = "multi_thread")]
-#[should_panic(expected = "the record is saved twice")]
-async fn a_retry_under_the_next_sequence_of_its_epoch_is_saved_once() {
-    let fixture = Fixture::start().await;
-    let sequence = Peer::connect(&fixture).await.create_producer().await(0, 0).unwrap();
-    for first_sequence in 0..2 {
-        let timestamp_ms = TIMESTAMP_MS + i64::from(first_sequence);
-        let batch = build_timestamped_batch([0], ("a", timestamp_ms), None)
-            .finish_batch(Some(ProducerSequence { first_sequence, ..sequence }));
-        let _ = deliver_batch(&mut Peer::connect(&fixture).await, batch).await;
+async fn only_a_kafkajs_producer_sees_the_same_leader_id_at_every_gateway() {
+    let fixture = Fixture::start_with(|options| options.gateway_count = 2).await;
+    for node in fixture.cluster.list_nodes(tailfold_protocol::Role::Gateway) {
+        let address = fixture.cluster.get_config(node).unwrap().listen_address.clone();
+        let connection = KafkaConnection::connect(&address).await.unwrap();
+        let mut connection = connection.authenticate(&fixture.token).await.unwrap();
+        let own_id = node.index as i32;
+        for (version, topic, allows_creation, expected_id) in [
+            (6, "echo", true, 0),
+            (6, "echo", false, own_id),
+            (6, "echo.outputs", true, own_id),
+            (7, "echo", true, own_id),
+        ] {
+            let topic = MetadataRequestTopic::default().with_name(Some(TopicName(topic.into())));
+            let request = MetadataRequest::default()
+                .with_topics(Some(vec![topic]))
+                .with_allow_auto_topic_creation(allows_creation);
+            let response = connection.exchange_request_in(version, &request).await.unwrap();
+            assert_eq!(response.topics[0].partitions[0].leader_id.0, expected_id);
+            for id in [expected_id, own_id] {
+                let broker = response.brokers.iter().find(|broker| broker.node_id.0 == id);
+                assert!(address.ends_with(&format!(":{}", broker.unwrap().port)), "{response:?}");
+            }
+        }
+        let request = ProduceRequest::default().with_acks(-1);
+        assert!(connection.exchange_request(&request).await.is_err(), "it has no records");
     }
-    assert!(count_inputs(&fixture, 0).await < 2, "the record is saved twice");
 }
 
 /// A started batch is exempt from the workload quota, so an extended one must not count as started.
