@@ -6,18 +6,27 @@
 use std::{
     ffi::OsString,
     fs::File,
-    io::{self, ErrorKind, Write},
-    os::{fd::AsFd, unix::fs::FileTypeExt},
+    io::{self, ErrorKind, Seek, SeekFrom, Write},
+    os::{
+        fd::AsFd,
+        unix::fs::{FileExt, FileTypeExt},
+    },
+    path::Path,
     process::{Child, Command, Stdio},
     time::Duration,
 };
 
 use anyhow::{Context, ensure};
-use rustix::io::ioctl_fionread;
+use rustix::{
+    io::ioctl_fionread,
+    pipe::{fcntl_getpipe_size, fcntl_setpipe_size},
+};
 
-use crate::output::write_stdout;
+use crate::output::{print_note, write_stdout};
 
 const POLL_INTERVAL: Duration = Duration::from_millis(1);
+/// The default of `fs.pipe-max-size`.
+const MAX_PIPE_BYTES: usize = 1 << 20;
 
 pub enum OutputSink {
     Stdout,
@@ -32,12 +41,11 @@ pub enum OutputSink {
 
 impl OutputSink {
     /// `command` is empty for stdout.
-    pub fn open(command: &[OsString], has_cursor_file: bool) -> anyhow::Result<Self> {
+    pub fn open(command: &[OsString], cursor_file: Option<&Path>) -> anyhow::Result<Self> {
         if let [program, arguments @ ..] = command {
             return Ok(Self::Command { program: program.clone(), arguments: arguments.to_vec() });
-        } else if !has_cursor_file {
-            return Ok(Self::Stdout);
         }
+        let Some(cursor_file) = cursor_file else { return Ok(Self::Stdout) };
         let stdout = File::from(io::stdout().as_fd().try_clone_to_owned()?);
         let file_type = stdout.metadata()?.file_type();
         ensure!(
@@ -46,7 +54,12 @@ impl OutputSink {
              skip the lines that it discards; replace `| COMMAND` with `-- COMMAND`, which runs it for each \
              batch and saves the cursor if it exits with 0, or redirect stdout to a file"
         );
-        Ok(if file_type.is_file() { Self::SyncedFile(stdout) } else { Self::Stdout })
+        if !file_type.is_file() {
+            return Ok(Self::Stdout);
+        }
+        run_locked(&stdout, || end_last_line(&stdout, cursor_file.exists()))
+            .context("cannot check the last line of stdout")?;
+        Ok(Self::SyncedFile(stdout))
     }
 
     /// Returns once the receiver has confirmed `lines`.
@@ -55,7 +68,7 @@ impl OutputSink {
             _ if lines.is_empty() => Ok(()),
             Self::Stdout => write_stdout(lines),
             Self::SyncedFile(file) => {
-                write_stdout(lines)?;
+                run_locked(file, || write_stdout(lines))?;
                 file.sync_data().context("cannot sync stdout")
             }
             Self::Command { program, arguments } => {
@@ -68,6 +81,63 @@ impl OutputSink {
             }
         }
     }
+}
+
+/// Keeps a subscriber that shares `file` from taking a write in progress for an interrupted one.
+fn run_locked(file: &File, action: impl FnOnce() -> anyhow::Result<()>) -> anyhow::Result<()> {
+    // Some network file systems have no locks.
+    let _ = file.lock();
+    let result = action();
+    let _ = file.unlock();
+    result
+}
+
+/// Makes `stdout` end with a line terminator. If `is_resuming`, an unterminated line is from an
+/// interrupted batch, which will be repeated, so it is removed.
+fn end_last_line(mut stdout: &File, is_resuming: bool) -> anyhow::Result<()> {
+    let size_bytes = stdout.metadata()?.len();
+    // Stdout itself is write-only.
+    let line_start = match File::open("/dev/stdout") {
+        Ok(reader) => find_last_line(&reader, size_bytes)?,
+        Err(error) => {
+            print_note(&format!(
+                "stdout can end with a partial line, and is not readable: {error}"
+            ));
+            size_bytes
+        }
+    };
+    if line_start < size_bytes && is_resuming {
+        stdout.set_len(line_start)?;
+        stdout.seek(SeekFrom::End(0))?;
+    } else if line_start < size_bytes {
+        stdout.write_all(b"\n")?;
+    }
+    Ok(())
+}
+
+/// Returns the offset after the last line terminator before `end`, or 0.
+fn find_last_line(file: &File, mut end: u64) -> io::Result<u64> {
+    let mut buffer = [0; 8192];
+    while end > 0 {
+        let start = end.saturating_sub(buffer.len() as u64);
+        let block = &mut buffer[..(end - start) as usize];
+        file.read_exact_at(block, start)?;
+        if let Some(index) = block.iter().rposition(|byte| *byte == b'\n') {
+            return Ok(start + index as u64 + 1);
+        }
+        end = start;
+    }
+    Ok(0)
+}
+
+/// Divides `lines` into parts of whole lines. Only a part with one line exceeds `max_bytes`.
+fn divide_lines(mut lines: &[u8], max_bytes: usize) -> impl Iterator<Item = &[u8]> {
+    std::iter::from_fn(move || {
+        let is_terminator = |byte: &u8| *byte == b'\n';
+        let end = lines[..lines.len().min(max_bytes)].iter().rposition(is_terminator);
+        let end = end.or_else(|| lines.iter().position(is_terminator))?;
+        lines.split_off(..=end)
+    })
 }
 
 fn run_batch_command(command: &mut Command, lines: &[u8]) -> anyhow::Result<()> {
@@ -85,10 +155,15 @@ fn run_batch_command(command: &mut Command, lines: &[u8]) -> anyhow::Result<()> 
 ///
 /// A command such as `head` discards the rest of its buffer and exits with 0. The last line is
 /// therefore written only to an empty pipe, so that reading it takes another system call.
+///
+/// No signal interrupts a write that fits into an empty pipe, so SIGKILL leaves `child` no partial line.
 fn write_batch(child: &mut Child, lines: &[u8]) -> io::Result<()> {
     let mut stdin = child.stdin.take().expect("stdin is a pipe");
     let last_line = lines.split_inclusive(|byte| *byte == b'\n').next_back().unwrap_or_default();
-    for part in [&lines[..lines.len() - last_line.len()], last_line] {
+    let capacity_bytes =
+        fcntl_setpipe_size(&stdin, MAX_PIPE_BYTES).or_else(|_| fcntl_getpipe_size(&stdin))?;
+    let earlier_lines = &lines[..lines.len() - last_line.len()];
+    for part in divide_lines(earlier_lines, capacity_bytes).chain([last_line]) {
         stdin.write_all(part)?;
         // No event signals an empty pipe.
         loop {

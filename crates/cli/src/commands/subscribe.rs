@@ -54,7 +54,7 @@ pub struct Arguments {
 
 pub async fn run_command(arguments: Arguments) -> anyhow::Result<()> {
     let cursor_file = arguments.cursor_file;
-    let sink = OutputSink::open(&arguments.command, cursor_file.is_some())?;
+    let sink = OutputSink::open(&arguments.command, cursor_file.as_deref())?;
     let saved_cursor =
         cursor_file.as_deref().filter(|path| path.exists()).map(read_cursor).transpose()?;
     let start = match (arguments.cursor.or(saved_cursor), arguments.latest) {

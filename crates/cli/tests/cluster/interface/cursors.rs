@@ -266,6 +266,45 @@ async fn a_cursor_file_passes_only_confirmed_lines() {
     }
 }
 
+#[tokio::test(flavor = "multi_thread")]
+async fn a_resumed_subscription_removes_the_partial_line_of_its_file() {
+    let fixture = start_single_shard().await;
+    let path = fixture.write_file("outputs", "header");
+    let command = "subscribe echo --no-follow --cursor-file cursor";
+    let mut expected = String::from("header\n");
+    for (data, partial_line) in
+        [("a", String::new()), ("b", "b".repeat(20_000)), ("c", "m1\t".into())]
+    {
+        call_workload(&fixture, "m1", data).await;
+        // The second run shares its offset with the interrupted one, as in `while ...; done > FILE`.
+        let mut file =
+            std::fs::File::options().write(true).append(data != "b").open(&path).unwrap();
+        std::io::Seek::seek(&mut file, std::io::SeekFrom::End(0)).unwrap();
+        std::io::Write::write_all(&mut file, partial_line.as_bytes()).unwrap();
+        fixture.run_configured_command(command, "", |child| child.stdout(file)).await.get_text();
+        expected += &format!("m1\t{data}\n");
+        assert_eq!(std::fs::read_to_string(&path).unwrap(), expected);
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_killed_subscription_leaves_its_command_no_partial_line() {
+    let fixture = start_single_shard().await;
+    let data = "a".repeat(300_000);
+    for _ in 0..6 {
+        call_workload(&fixture, "m1", &data).await;
+    }
+    // The first byte shows that a write has begun.
+    let script = fixture.write_file("kills", "dd bs=1 count=1 status=none; kill -9 $PPID; cat");
+    let mut command = Command::new(crate::support::BINARY);
+    command.args("subscribe echo --cursor-file cursor -- sh kills".split(' '));
+    command.current_dir(script.parent().unwrap()).env("TAILFOLD_TOKEN", &fixture.token);
+    command.env("TAILFOLD_CLUSTER", fixture.cluster.get_directory().get_path());
+    let text = String::from_utf8(command.output().await.unwrap().stdout).unwrap();
+    let line_sizes: BTreeSet<_> = text.split_inclusive('\n').map(str::len).collect();
+    assert_eq!(line_sizes, BTreeSet::from([data.len() + "m1\t\n".len()]));
+}
+
 /// nginx uses HTTP/1.0 by default, and completes its own response after a regular close.
 #[tokio::test(flavor = "multi_thread")]
 async fn a_killed_gateway_resets_a_stream_that_has_no_framing() {
