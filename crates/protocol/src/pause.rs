@@ -141,6 +141,10 @@ pub struct Skip {
     /// Selects one of the timers that precede the input at `offset`, instead of that input.
     #[serde(default, with = "crate::version::since_v3")]
     pub timer_index: Option<u32>,
+    /// The timer whose fault caused the skip. Another one can get its index, because a change of the
+    /// releases changes which timers of format version 2 a pending migration adopts.
+    #[serde(default, with = "crate::version::since_v5")]
+    pub timer_id: Option<TimerId>,
 }
 
 /// An operator's decision about one workload, or about all of an application if `key` is `None`.

@@ -241,10 +241,13 @@ impl Workload {
         // An input that stands for a timer takes the skip of a timer that did not precede it, which
         // under the rules of format version 2 is its own.
         let next_timer_index = Some(self.position.timer_count);
+        let is_timer =
+            |id| matches!(cause, Some(InputCause::Timer { timer_id, .. }) if timer_id == id);
         let is_selected = |skip: &&Skip| {
-            skip.timer_index == timer_index
+            let has_index = skip.timer_index == timer_index
                 || (skip.timer_index == next_timer_index
-                    && cause.is_some_and(InputCause::fires_timers))
+                    && cause.is_some_and(InputCause::fires_timers));
+            has_index && skip.timer_id.is_none_or(is_timer)
         };
         if let Some(skip) = skips.find(is_selected) {
             return Handler::Host { rejection: Some(skip.reason.clone()) };

@@ -144,7 +144,12 @@ fn a_faulted_timer_fires_again_only_for_a_redrive_unless_it_is_cancelled_or_dism
 fn a_skip_rejects_one_timer_and_its_redrive_has_the_time_of_the_redrive() {
     let mut workload = start_workload(V3, &[(1, 110), (2, 120), (3, 130), (4, 250)]);
     let (reason, mut encoded) = ("skipped by an operator".into(), Vec::new());
-    workload.set_skips(&[Skip { offset: InputOffset(1), reason, timer_index: Some(1) }]);
+    workload.set_skips(&[Skip {
+        offset: InputOffset(1),
+        reason,
+        timer_index: Some(1),
+        timer_id: None,
+    }]);
     workload.apply_input(&build_input(&workload, 200, &[]), 0, &mut encoded).unwrap();
     assert_eq!(
         list_firings(&encoded),
@@ -162,9 +167,28 @@ fn a_skip_of_the_next_timer_rejects_it_under_the_rules_of_either_version() {
         let (mut workload, mut encoded) = (start_workload(version, &[(1, 110)]), Vec::new());
         let (reason, cause) =
             ("skipped by an operator".into(), encode_value(&build_timer_cause(1, 110)));
-        workload.set_skips(&[Skip { offset: InputOffset(1), reason, timer_index: Some(0) }]);
+        workload.set_skips(&[Skip {
+            offset: InputOffset(1),
+            reason,
+            timer_index: Some(0),
+            timer_id: None,
+        }]);
         workload.apply_input(&build_input(&workload, 200, &cause), 0, &mut encoded).unwrap();
         assert_eq!(list_firings(&encoded), [(timer_id, None)], "{version:?}");
+    }
+}
+
+#[test]
+fn the_skip_of_a_faulted_timer_rejects_no_other_one_at_its_index() {
+    for (version, skipped_id) in [(V2, 1), (V2, 2), (V3, 1), (V3, 2)] {
+        let (mut workload, mut encoded) = (start_workload(version, &[(1, 110)]), Vec::new());
+        let (reason, cause) =
+            ("skipped by an operator".into(), encode_value(&build_timer_cause(1, 110)));
+        let (offset, timer_id) = (InputOffset(1), Some(TimerId(skipped_id)));
+        workload.set_skips(&[Skip { offset, reason, timer_index: Some(0), timer_id }]);
+        workload.apply_input(&build_input(&workload, 200, &cause), 0, &mut encoded).unwrap();
+        let has_fired = list_firings(&encoded)[0].1.is_some();
+        assert_eq!(has_fired, skipped_id != 1, "{version:?}");
     }
 }
 

@@ -10,6 +10,7 @@ use tailfold_protocol::{
     release::Releases,
     restore_pause::RestorePhase,
     timer::FoldPoint,
+    version::FormatVersion,
 };
 
 use crate::{apply::ApplyObserver, state::ShardState, workload::Workload};
@@ -212,16 +213,22 @@ impl ShardState {
 
     /// Makes the fold reject the workload's next input, or else the timer `timer_index` before it.
     fn add_skip(&mut self, index: WorkloadIndex, timer_index: Option<u32>) {
+        let names_timer = self.active_version >= FormatVersion::V5;
         let (workload, _) = self.get_workload_and_releases(index);
         let (cause, offset) = (get_pause_cause(workload), workload.position.next_input_offset);
         let mut skips = workload.list_skips().iter().rev().take_while(|skip| skip.offset == offset);
-        let is_skipped = skips.any(|skip| skip.timer_index == timer_index);
+        let timer_id = match cause {
+            PauseCause::Fault { timer_id, .. } if names_timer => timer_id,
+            _ => None,
+        };
+        let is_skipped =
+            skips.any(|skip| (skip.timer_index, skip.timer_id) == (timer_index, timer_id));
         if cause.is_skippable() && workload.has_waiting_inputs() && !is_skipped {
             let reason = match &cause {
                 PauseCause::Fault { reason, .. } => format!("{SKIP_REASON}: {reason}"),
                 _ => SKIP_REASON.to_owned(),
             };
-            let skip = Skip { offset, reason, timer_index };
+            let skip = Skip { offset, reason, timer_index, timer_id };
             workload.control.get_or_insert_default().skips.push(skip);
         }
     }

@@ -192,6 +192,40 @@ fn a_skip_applies_once_and_refuses_a_step_in_flight() {
 }
 
 #[test]
+fn the_skip_of_a_faulted_timer_stores_its_id_from_version_5() {
+    use tailfold_protocol::{effect::TimerId, fault::FaultKind, version::FormatVersion};
+
+    for version in [FormatVersion::V4, FormatVersion::V5] {
+        let mut cluster = TestCluster::new();
+        cluster.shard.append_inputs(1);
+        cluster.shard.state.active_version = version;
+        // The second timer takes the index of the first.
+        for timer_id in [Some(TimerId(7)), Some(TimerId(8))] {
+            let (kind, reason) = (FaultKind::Trap, String::new());
+            let cause = PauseCause::Fault { kind, reason, migration_failure: None, timer_id };
+            let revision = cluster.shard.state.workloads[WORKLOAD].revision;
+            cluster.shard.state.halt_revision((WORKLOAD, revision), cause, &mut ());
+            // An entry of the test shard would activate the latest version.
+            let action =
+                DirectiveAction::SkipInput { expected_offset: None, expected_timer_index: None };
+            let directives = [Directive { key: Some("merchant".into()), action }];
+            let previous = cluster.shard.state.get_latest_directive(APP);
+            cluster.shard.state.apply_directives(
+                APP,
+                (previous, previous + 1),
+                &directives,
+                &mut (),
+            );
+        }
+        let skips = cluster.shard.state.workloads[WORKLOAD].list_skips();
+        let timer_ids = Vec::from_iter(skips.iter().map(|skip| skip.timer_id.map(|id| id.0)));
+        let expected =
+            if version == FormatVersion::V5 { vec![Some(7), Some(8)] } else { vec![None] };
+        assert_eq!(timer_ids, expected);
+    }
+}
+
+#[test]
 fn an_operators_pause_covers_future_keys_and_outlasts_a_deployment_and_a_restart() {
     let mut cluster = TestCluster::new();
     cluster.shard.append_inputs(1);
