@@ -14,7 +14,9 @@ meant, and each fix of a guess had left a remainder. For each, the question was 
 | Outputs past the horizon | Thinned marks | The leader reads the stored times |
 | Inputs in the WAL past the horizon | One hour is short enough | The period follows the horizon |
 | A late input in a restore's pause | Every append is a resend | One without an idempotency key is refused |
-| Kafka offset commits, kafkajs, HTTP commands | | Limits, and a bug for kafkajs; see below |
+| Overlapping kafkajs sends | | A producer sees its leader under id 0 at every gateway |
+| The skip of a faulted timer | Its index names it | The skip stores the timer's id |
+| Kafka offset commits, HTTP commands | | Limits; see below |
 
 ## The source of a restore
 
@@ -31,6 +33,9 @@ was every pipe, and it is refused. A command for each batch costs a process, and
 The exit status alone did not suffice: a model's independent test found that `-- head -1` skipped the rest of any batch that fitted into the pipe.
 The last line is therefore written only to an empty pipe, and must be read. A seekable file's offset would also catch `head`, but a command
 that opens `/dev/stdin` again leaves it at 0, and would be refused after it had processed the batch.
+
+An interrupted write left a partial line. In a file, a resumed run now cuts it off, under a lock that other subscribers of the file hold while they
+write. A first run only terminates it, because it is not its own. A command's pipe grows to 1 MiB and gets whole lines that fit, which no signal divides.
 
 ## Base64
 
@@ -55,8 +60,13 @@ Key lookups still decide which lines are saved.
 
 While version 4 is active, the update is unconditional and has no count, and the table keeps 1,024 imports. A changed pipe is then refused only at its end.
 The table is in every checkpoint, at about 1 MB for 32,768 imports. Rows of the store would lift that limit.
+Imports without a workload were all in the shard of the empty key, so one every 5 minutes was refused after 114 days. Their id now selects the shard.
 
-Deleted: the search of all workloads, the probes for the numbering of release 0.1.0, and the second lookup of a first key. Two files
+Release 0.4 stored no hash for a pipe, so a changed workload key was saved twice. Refusing used keys without a stored hash would be three lines. But it
+would stop every growing input that 0.4 began, and the resend after an override that lost the import's record. So that case alone still searches all
+workloads for a record that the input lacks.
+
+Deleted: the probes for the numbering of release 0.1.0, and the second lookup of a first key. Two files
 can no longer share a prefix, and a new line can no longer precede an old one.
 
 ## The horizon
@@ -75,7 +85,8 @@ A full disk still keeps expired inputs in the WAL, since erasing a file means re
 A resend and a late new input have the same bytes. The runbook requires idempotency keys for resends, so an input without one is new, and is refused
 if its application can reach a timer. Saving it unmarked was rejected: a resend without a key would then silently follow the timer that it had cancelled.
 
-The refusal is final, except for Kafka. A gateway shares its sessions among callers, so a retriable one would hold their resends until the
+The refusal was `permission_denied`, because a shared session isolates that error, and the command line then advised another token. It is now
+`cluster_paused`. It is final, except for Kafka. A gateway shares its sessions among callers, so a retriable one would hold their resends until the
 pause had ended. A token that declares resends was not built: the producer that resends is the one that continues with new records.
 
 ## Kafka offset commits
@@ -100,8 +111,39 @@ kafkajs locks each broker id separately. So a `Metadata` request of its version 
 But a producer first asks for all topics, as an admin client does, and learns the real ids. When the id changes, kafkajs closes and reopens one connection object,
 and the old socket's end aborts the new authentication with a final error. That failed the first send of 5 and 8 of 24 awaited producers, against none before.
 
-Listing the gateway under both ids avoids the close. From the source of kafkajs 2.2.4, it can then overwrite the leader's id, and acknowledge a send
-without records. A listener for producers alone, with one id from its first answer, should work. It needs a second address in every deployment.
+Listing the gateway under both ids avoids the close, but kafkajs gives the shared connection the id that it saw last. If it drops the gateway's own id
+and keeps the constant one, the next answer renames the connection, and it then sends requests without records. After a closed connection it drops
+the lowest id of that address first. With the constant id 0, the own id therefore never goes alone. A gateway also closes the connection at such a
+request, and the id waits for format version 5, since a gateway of 0.4 would acknowledge it.
+
+`clients/kafka/tests/overlapping_sends.js` with 24 producers of 200 sends each, which lose every third response and then a connection:
+
+| | Duplicates in two runs | Acknowledged sends | Sends that kafkajs failed while it reconnected |
+|---|---|---|---|
+| Each gateway has its own id | 8 and 13 | 213 and 222 | 61 and 52 |
+| Id 0 beside the own id | 0 and 0 | 722 and 256 | 45 and 69 |
+
+A producer that gives up on a saved batch fails all later ones, which explains the low counts. Lost responses alone caused no duplicate, because the producer
+stayed at its gateway.
+
+| Other option | Verdict |
+|---|---|
+| A listener for producers | It needs a second address in every deployment, and protects only those who use it |
+| One broker for consumers too | Every gateway would have to forward the requests of groups |
+| Refuse a batch that equals a recent one | Awaited sends of equal records would fail after each reconnection |
+| Id 0 without `allowAutoTopicCreation` too | The admin client sends that, and alternates between the two lists. From the source, each change would abort an authentication |
+
+## A frozen command
+
+A process that was frozen for longer than its timeout failed its requests, and blamed the shard. The client's clock now omits the time since its last
+event if a poll is over a second late. Only the command line enables that. A frozen gateway must still fail its requests, or it would send a change
+long after its caller had given up and sent the next.
+
+## The skip of a timer
+
+A skip named a timer by its index before an input. A pending migration adopts timers of release 0.2 from a time that a change of the releases can move.
+The faulted timer was then not adopted, and the skip fell on the input's own timer. Dropping that fallback would change the replay of stored
+skips, and an operator's pause needs it. So the skip also stores the id. If it matches nothing, the timer faults and pauses its workload again.
 
 ## HTTP commands
 

@@ -46,6 +46,7 @@ impl ClusterArguments {
         configure: impl FnOnce(&mut ClientConfig),
     ) -> anyhow::Result<Client> {
         let mut config = self.load_client_config()?;
+        config.omits_freezes = true;
         configure(&mut config);
         Client::connect(config).await.context("cannot connect to the cluster")
     }

@@ -86,10 +86,18 @@ impl Client {
     /// the configured map.
     pub fn start(config: ClientConfig) -> Result<Self, TransportError> {
         let endpoint = Endpoint::open(&config.node)?;
-        let ClientConfig { token, timeout, max_flush_interval, stops_at_key_conflict, .. } = config;
+        let ClientConfig {
+            token,
+            timeout,
+            max_flush_interval,
+            stops_at_key_conflict,
+            omits_freezes,
+            ..
+        } = config;
         let layout = Arc::new(config.cluster_map);
         let map_cache = MapCache::new(Some(&config.node), layout.clone());
-        let core_config = CoreConfig { token, timeout, max_flush_interval, stops_at_key_conflict };
+        let core_config =
+            CoreConfig { token, timeout, max_flush_interval, stops_at_key_conflict, omits_freezes };
         let drivers = (0..config.thread_count.clamp(1, layout.lane_count.into())).map(|_| {
             let core = ClientCore::new(core_config.clone(), layout.clone());
             Driver::start(&endpoint, core, map_cache.clone())

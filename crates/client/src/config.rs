@@ -31,6 +31,10 @@ pub struct ClientConfig {
     /// After a key conflict, the shard saves no later record of this client's producer session. For
     /// a client with one input whose idempotency keys are line numbers.
     pub stops_at_key_conflict: bool,
+    /// Whether `timeout` omits the time for which this process is frozen. It is off for servers, which
+    /// would otherwise send a request after its remote caller has given up; see
+    /// journal/ambiguous-requests.md. The command line sets it.
+    pub omits_freezes: bool,
 }
 
 impl ClientConfig {
@@ -56,6 +60,7 @@ impl ClientConfig {
             thread_count: 1,
             max_flush_interval: crate::core::DEFAULT_MAX_FLUSH_INTERVAL,
             stops_at_key_conflict: false,
+            omits_freezes: false,
         })
     }
 }

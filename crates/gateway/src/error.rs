@@ -166,6 +166,7 @@ impl From<Error> for ApiError {
             Error::InFuture { .. } => (StatusCode::RANGE_NOT_SATISFIABLE, "out_of_range"),
             Error::VersionNotActive { .. } => (StatusCode::CONFLICT, "version_not_active"),
             Error::WorkloadPaused { .. } => (StatusCode::CONFLICT, "workload_paused"),
+            Error::ClusterPaused => (StatusCode::CONFLICT, "cluster_paused"),
             Error::Overloaded(_) => (StatusCode::TOO_MANY_REQUESTS, "overloaded"),
             Error::QuotaExceeded(_) => (StatusCode::FORBIDDEN, "quota_exceeded"),
             Error::DiskFull { .. } => (StatusCode::INSUFFICIENT_STORAGE, "disk_full"),

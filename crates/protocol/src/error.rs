@@ -88,6 +88,12 @@ pub enum Error {
     /// Only the reads that need the archive fail, so a caller can do without them instead of waiting.
     #[error("unavailable: the archive is unavailable: {0}")]
     ArchiveUnavailable(String),
+    /// The refusal of an input without an idempotency key in the pause after a restore.
+    #[error(
+        "the restored cluster is paused, and a new input could cancel one of its overdue timers; give a \
+         resent input its idempotency key, and send new ones after `tailfold resume --all`"
+    )]
+    ClusterPaused,
 }
 
 impl Serialize for Error {
@@ -119,6 +125,9 @@ impl Error {
             Self::VersionNotActive { required, .. } if *required > version => {
                 Some(Self::InvalidRequest(self.to_string()))
             }
+            Self::ClusterPaused if version < FormatVersion::V5 => {
+                Some(Self::InvalidRequest(self.to_string()))
+            }
             Self::NotLeader { .. }
             | Self::OutcomeUnknown(_)
             | Self::Unavailable(_)
@@ -144,6 +153,7 @@ impl Error {
             | Self::InputLost { .. }
             | Self::ProducerRewound
             | Self::ArchiveUnavailable(_)
+            | Self::ClusterPaused
             | Self::WorkloadPaused { .. } => None,
         }
     }
@@ -151,7 +161,9 @@ impl Error {
     /// Returns what version 1 stores, as the result of a change, instead of a variant that it lacks.
     fn find_v1_substitute(&self) -> Option<Self> {
         match self {
-            Self::WorkloadPaused { .. } => Some(Self::InvalidRequest(self.to_string())),
+            Self::WorkloadPaused { .. } | Self::ClusterPaused => {
+                Some(Self::InvalidRequest(self.to_string()))
+            }
             Self::QuotaExceeded(_) => Some(Self::InvalidRequest(self.to_string())),
             Self::ProducerRewound => Some(Self::ProducerExpired),
             Self::PositionLost { .. }

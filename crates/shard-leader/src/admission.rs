@@ -46,7 +46,7 @@ pub fn check_request(
         ShardRequest::Append(append) => {
             check_records(context, state, session, &append.records)?;
             // After this error, a gateway sends the appends of its other callers again by themselves.
-            check_resends(map, state, &append.records, Error::PermissionDenied)
+            check_resends(map, state, &append.records)
         }
         ShardRequest::KafkaCommand(command) => {
             check_kafka_access(session)?;
@@ -54,7 +54,8 @@ pub fn check_request(
                 KafkaCommand::AppendPart(part) => {
                     check_records(context, state, session, &part.records)?;
                     // A final error would make the producer renumber its batches.
-                    check_resends(map, state, &part.records, Error::Unavailable)
+                    check_resends(map, state, &part.records)
+                        .map_err(|error| Error::Unavailable(error.to_string()))
                 }
                 // Otherwise each new epoch would save the parts for the other shards again.
                 KafkaCommand::ResumeStream { .. } => check_disks(context),
@@ -266,23 +267,14 @@ fn check_restore_drain(map: &ClusterMap, state: &ShardState, app: AppId) -> Resu
 
 /// An input that is saved during a restore's pause precedes the overdue timers, and can cancel one.
 /// Only a resent input may, and that has an idempotency key.
-fn check_resends(
-    map: &ClusterMap,
-    state: &ShardState,
-    records: &AppendBatch,
-    build_error: fn(String) -> Error,
-) -> Result<(), Error> {
+fn check_resends(map: &ClusterMap, state: &ShardState, records: &AppendBatch) -> Result<(), Error> {
     if state.restore_pause.is_none() {
         return Ok(());
     }
     let keyless = records.iter().flatten().filter(|record| record.idempotency_key.is_empty());
     let apps = std::collections::BTreeSet::from_iter(keyless.map(|record| record.app));
     if apps.into_iter().any(|app| map.accepts_only_resends(app)) {
-        return Err(build_error(
-            "the restored cluster is paused, and a new input could cancel one of its overdue timers; \
-             give a resent input its idempotency key, and send new ones after `tailfold resume --all`"
-                .into(),
-        ));
+        return Err(Error::ClusterPaused);
     }
     Ok(())
 }

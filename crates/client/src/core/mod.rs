@@ -4,6 +4,7 @@
 #![warn(clippy::disallowed_methods, reason = "the simulator runs it")]
 
 mod batch;
+mod clock;
 mod context;
 mod producer;
 mod producers;
@@ -38,6 +39,7 @@ pub use self::{
     wait_reporter::MIN_REPORTED_WAIT,
 };
 use self::{
+    clock::CoreClock,
     context::{Context, Owner},
     producers::Producers,
     requests::Requests,
@@ -58,6 +60,8 @@ pub struct CoreConfig {
     pub max_flush_interval: Duration,
     /// See [`crate::ClientConfig::stops_at_key_conflict`].
     pub stops_at_key_conflict: bool,
+    /// See [`crate::ClientConfig::omits_freezes`].
+    pub omits_freezes: bool,
 }
 
 impl Default for CoreConfig {
@@ -67,12 +71,14 @@ impl Default for CoreConfig {
             timeout: DEFAULT_TIMEOUT,
             max_flush_interval: DEFAULT_MAX_FLUSH_INTERVAL,
             stops_at_key_conflict: false,
+            omits_freezes: false,
         }
     }
 }
 
 /// Routes, batches and retries the requests, appends and subscriptions of one event loop.
 pub struct ClientCore {
+    clock: CoreClock,
     router: Router,
     requests: Requests,
     producers: Producers,
@@ -86,6 +92,7 @@ pub struct ClientCore {
 impl ClientCore {
     pub fn new(config: CoreConfig, cluster_map: Arc<ClusterMap>) -> Self {
         Self {
+            clock: CoreClock::new(config.omits_freezes),
             producers: Producers::new(config.clone()),
             router: Router::new(cluster_map, config.token),
             requests: Requests::default(),
@@ -121,7 +128,7 @@ impl ClientCore {
         callback: ResponseCallback,
     ) {
         self.requests.submit_request(
-            now.monotonic,
+            self.clock.read_time(now),
             recipient,
             request,
             policy.into(),
@@ -140,7 +147,7 @@ impl ClientCore {
         (callback, caller): (ResponseCallback, Weak<()>),
     ) {
         self.requests.submit_request(
-            now.monotonic,
+            self.clock.read_time(now),
             recipient,
             request,
             policy,
@@ -149,13 +156,13 @@ impl ClientCore {
     }
 
     pub(crate) fn remove_cancelled_reads(&mut self, now: Now) {
-        self.requests.schedule_cancellation(now.monotonic);
+        self.requests.schedule_cancellation(self.clock.read_time(now));
     }
 
     /// Appends records that all belong to `shard`, after the earlier ones with the same `failure_flag`,
     /// or without one and of the same application. The caller bounds the size of its unfinished appends.
     pub fn submit_append(&mut self, now: Now, shard: GroupId, append: ShardAppend) {
-        self.producers.submit_append(now.monotonic, shard, append);
+        self.producers.submit_append(self.clock.read_time(now), shard, append);
     }
 
     /// Reports a batch that the caller retries itself. The core reports its own appends.
@@ -198,7 +205,7 @@ impl ClientCore {
 
 impl StateMachine for ClientCore {
     fn handle_event(&mut self, now: Now, event: Event, network: &mut dyn Network) {
-        let now = now.monotonic;
+        let now = self.clock.read_time(now);
         let Event::Message { connection, message: Message::Response { id, result }, .. } = event
         else {
             return self.router.handle_event(now, event, network);
@@ -240,7 +247,7 @@ impl StateMachine for ClientCore {
     }
 
     fn poll(&mut self, now: Now, network: &mut dyn Network) -> Option<MonotonicTime> {
-        let now = now.monotonic;
+        let now = self.clock.read_time(now);
         self.router.set_time(now);
         self.router.send_changed_placements(network);
         if self.wait_reporter.is_due(now) {
@@ -259,7 +266,7 @@ impl StateMachine for ClientCore {
         deadline = select_earliest(deadline, self.subscriptions.poll(context, has_route_changed));
         let is_busy = !self.producers.is_idle() || !self.requests.is_idle();
         deadline = select_earliest(deadline, self.wait_reporter.schedule_report(now, is_busy));
-        select_earliest(deadline, self.router.poll(now, network))
+        self.clock.schedule_poll(select_earliest(deadline, self.router.poll(now, network)))
     }
 
     fn begin_shutdown(&mut self, _now: Now) {

@@ -189,7 +189,9 @@ impl ShardProducer {
             Error::SequenceGap { .. } => {}
             // Only an accepted retry reveals whether an earlier transmission was saved.
             Error::DiskFull { .. } if is_unknown => {}
-            Error::PermissionDenied(_) if !is_unknown && !self.batches.is_empty() => {
+            Error::PermissionDenied(_) | Error::ClusterPaused
+                if !is_unknown && !self.batches.is_empty() =>
+            {
                 return self.isolate_refused_appends(error);
             }
             _ if is_transient(&error, self.failure_count) => {}

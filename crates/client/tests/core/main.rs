@@ -110,19 +110,30 @@ fn finds_the_leader_without_an_announcement() {
 }
 
 #[test]
-#[should_panic(expected = "the request failed beside a healthy shard")]
 fn a_request_is_retried_after_a_freeze_of_its_own_process() {
-    let mut model = start_model();
-    model.frozen_nodes[0] = true;
-    let (sender, response) = mpsc::channel();
-    let callback = Box::new(move |result: Result<_, _>| sender.send(result.is_ok()).unwrap());
-    let request = Request::Shard(ShardRequest::GetStatus);
-    model.core.submit_request(model.now, Recipient::Leader(SHARD), request, TIMEOUT, callback);
-    model.run_for(SHORT_TIME);
-    model.frozen_nodes[0] = false;
-    model.now.monotonic = model.now.monotonic + TIMEOUT;
-    model.run_for(SHORT_TIME);
-    assert!(response.try_recv().unwrap(), "the request failed beside a healthy shard");
+    for (omits_freezes, is_shard_healthy) in [(true, true), (true, false), (false, true)] {
+        let config = tailfold_client::core::CoreConfig {
+            timeout: TIMEOUT,
+            omits_freezes,
+            ..Default::default()
+        };
+        let mut model = Model::with_config(config);
+        submit_record(&mut model, b"first", None);
+        model.run_for(SHORT_TIME);
+        model.frozen_nodes = [true; 3];
+        let (sender, response) = mpsc::channel();
+        let callback = Box::new(move |result: Result<_, _>| sender.send(result.is_ok()).unwrap());
+        let request = Request::Shard(ShardRequest::GetStatus);
+        model.core.submit_request(model.now, Recipient::Leader(SHARD), request, TIMEOUT, callback);
+        let append = submit_record(&mut model, b"second", None);
+        model.run_for(SHORT_TIME);
+        model.frozen_nodes = [!is_shard_healthy; 3];
+        model.now.monotonic = model.now.monotonic + TIMEOUT;
+        model.run_for(TIMEOUT + SHORT_TIME);
+        let is_retried = omits_freezes && is_shard_healthy;
+        assert_eq!(response.try_recv(), Ok(is_retried), "omits_freezes={omits_freezes}");
+        assert!(append.try_recv().unwrap().is_ok() || !is_retried);
+    }
 }
 
 #[test]

@@ -100,6 +100,10 @@ pub struct Model {
 
 impl Model {
     pub fn new() -> Self {
+        Self::with_config(CoreConfig { timeout: TIMEOUT, ..Default::default() })
+    }
+
+    pub fn with_config(config: CoreConfig) -> Self {
         let replicas: Vec<_> = (0..3).map(|index| NodeId::new(Role::Log, index)).collect();
         let info = NodeInfo { address: "model".into(), zone: String::new(), is_draining: false };
         let map = ClusterMap {
@@ -109,10 +113,7 @@ impl Model {
             ..ClusterMap::new(1, 3, Default::default())
         };
         Self {
-            core: ClientCore::new(
-                CoreConfig { timeout: TIMEOUT, ..Default::default() },
-                Arc::new(map),
-            ),
+            core: ClientCore::new(config, Arc::new(map)),
             now: Now::default(),
             log: Vec::new(),
             append_request_count: 0,

@@ -267,7 +267,7 @@ async fn the_pause_refuses_an_input_without_an_idempotency_key_that_can_reach_a_
     );
     for reply in [direct, forwarded] {
         assert_eq!(
-            reply.assert_error(403, "permission_denied", "resume --all")["outcome"],
+            reply.assert_error(409, "cluster_paused", "resume --all")["outcome"],
             "not_saved"
         );
     }
