@@ -17,7 +17,7 @@ const RETURN_LEVEL: f32 = 0.6;
 const RETURN_DELAY: Duration = Duration::from_secs(60);
 /// The share of an unknown agent that is expected to be free.
 const EXPECTED_ROOM: f32 = 0.3;
-const MAX_DIAL_COUNT: usize = 32;
+const MAX_DIAL_COUNT: usize = 256;
 /// The time between trials doubles while they find no room.
 const MIN_TRIAL_INTERVAL: Duration = Duration::from_millis(250);
 const MAX_TRIAL_INTERVAL: Duration = Duration::from_secs(16);
@@ -59,8 +59,10 @@ impl Planner {
         };
         self.borrower.trial =
             Some(Trial { started_at: now, interval, mean_level, used_agent_count });
-        let dial_count =
-            (mean_level - BORROWING_LEVEL) * self.fleet.home.all.len() as f32 / EXPECTED_ROOM;
+        // The borrowed agents also serve other shards, so they count only while they are overloaded.
+        let missing_cores = ((mean_level - BORROWING_LEVEL) * self.fleet.home.all.len() as f32)
+            .max((mean_level - 1.0) * used_agent_count as f32);
+        let dial_count = missing_cores / EXPECTED_ROOM;
         MAX_DIAL_COUNT.min(dial_count.ceil() as usize)
     }
 

@@ -33,6 +33,8 @@ pub(super) struct Bucket {
     pub workload_bytes: u32,
     /// When its last move is expected to have ended.
     pub moved_at: MonotonicTime,
+    /// How often it has left an agent that it overloaded alone, for one of the same capacity.
+    pub trial_count: u8,
 }
 
 impl Bucket {

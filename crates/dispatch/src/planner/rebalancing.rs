@@ -35,6 +35,10 @@ const RESTORE_CPU_SHARE: f32 = 0.3;
 /// leaves only for an agent with this many times the capacity.
 const DOMINANT_LEVEL: f32 = 0.7;
 const DOMINANT_CAPACITY_FACTOR: f32 = 1.25;
+/// CPU time does not show a slow core, so a bucket that overloads an agent alone also tries others. The
+/// time between its trials starts at this value, and grows by the factor.
+const MIN_TRIAL_INTERVAL: Duration = Duration::from_millis(125);
+const TRIAL_INTERVAL_FACTOR: u32 = 16;
 /// A move fills its target up to this level, because moves between full agents only add work. A bucket
 /// above [`LARGE_LEVEL`] fits nowhere in a busy fleet, so it may displace smaller ones.
 const MAX_TARGET_LEVEL: f32 = 0.92;
@@ -402,14 +406,22 @@ impl Planner {
             let source_level = level - moved_cores / capacity_cores;
             let is_large = candidate.cores / capacity_cores > LARGE_LEVEL && is_urgent;
             let is_dominant = candidate.cores / capacity_cores > DOMINANT_LEVEL;
+            let Bucket { moved_at, trial_count, .. } = *planner.get_bucket_mut(candidate);
+            let trial_interval = MIN_TRIAL_INTERVAL
+                .saturating_mul(TRIAL_INTERVAL_FACTOR.saturating_pow(trial_count.into()));
+            let is_trial = is_urgent
+                && candidate.cores / capacity_cores > MAX_TARGET_LEVEL
+                && now.duration_since(moved_at) >= trial_interval;
+            let min_capacity_factor =
+                if is_trial { MAX_TARGET_LEVEL } else { DOMINANT_CAPACITY_FACTOR };
             let get_weight = |target: &Target| {
                 let new_level =
                     target.level + (candidate.cores + candidate.move_cores) / target.capacity_cores;
-                let is_better = new_level < source_level - gap / 2.0
+                let is_better = (is_trial || new_level < source_level - gap / 2.0)
                     && (if is_large { target.level } else { new_level }) < MAX_TARGET_LEVEL
                     && (candidate.move_s < LONG_MOVE_S || target.restored_at <= now)
                     && (!is_dominant
-                        || target.capacity_cores > capacity_cores * DOMINANT_CAPACITY_FACTOR);
+                        || target.capacity_cores > capacity_cores * min_capacity_factor);
                 let room = (mean_level - target.level).max(0.0);
                 if is_better { room * target.capacity_cores } else { 0.0 }
             };
@@ -421,7 +433,9 @@ impl Planner {
                 candidate.cores + candidate.move_cores,
                 leader_count,
             );
-            planner.get_bucket_mut(candidate).moved_at = now + MIN_STAY;
+            let bucket = planner.get_bucket_mut(candidate);
+            bucket.moved_at = now + MIN_STAY;
+            bucket.trial_count = if is_dominant { trial_count + u8::from(is_trial) } else { 0 };
             if candidate.move_s >= LONG_MOVE_S {
                 let estimate = planner.fleet.estimates.get_mut(&target.agent);
                 let estimate = estimate.expect("a target has an estimate");
