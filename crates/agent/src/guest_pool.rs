@@ -42,9 +42,12 @@ const IDLE_CLASS_WAITER_COUNT: usize = 32;
 pub enum Tier {
     /// The restore of a small state, or of a large one that an input waits for.
     Restore,
-    /// Inputs within a gas allowance, queries, migrations and other restores.
+    /// Inputs within a gas allowance, queries and other restores.
     Short,
-    /// One input with the deployment's full gas limit, or another restore of a large state.
+    /// The migration of a small state, and the inputs after it. A deployment makes all of them due at once,
+    /// so they take only the CPU time that the migrated workloads leave.
+    Migration,
+    /// One input with the deployment's full gas limit, or another restore or the migration of a large state.
     Long,
 }
 
@@ -87,7 +90,7 @@ pub struct GuestPool {
     /// Each has a running job or a waiting workload.
     flows: BTreeMap<FlowKey, Flow>,
     /// By tier.
-    running_counts: [usize; 3],
+    running_counts: [usize; 4],
     application_credit_bytes: ApplicationTable<usize>,
     /// Of all running jobs.
     credit_bytes: usize,
@@ -106,7 +109,7 @@ impl GuestPool {
         let limit = match key.tier {
             Tier::Restore => MAX_RESTORE_JOBS,
             Tier::Short => self.thread_count * SHORT_JOBS_PER_THREAD,
-            Tier::Long => self.thread_count / 2,
+            Tier::Migration | Tier::Long => self.thread_count / 2,
         };
         let follows_live_flow = || {
             let live_flow = self.flows.get(&FlowKey { priority: Priority::Live, ..key });
@@ -125,8 +128,8 @@ impl GuestPool {
 
     /// Returns how many threads the admitted jobs can occupy. Restores have few threads of their own.
     pub fn count_runnable_jobs(&self) -> usize {
-        let [restore_count, short_count, long_count] = self.running_counts;
-        restore_count.min(1) + short_count + long_count
+        let [restore_count, short_count, migration_count, long_count] = self.running_counts;
+        restore_count.min(1) + short_count + migration_count + long_count
     }
 
     /// `free_bytes` is the memory that all jobs together may allocate.
@@ -159,7 +162,7 @@ impl GuestPool {
                 JobClass::LongGuest
             }
             Tier::Short => JobClass::Guest,
-            Tier::Long => JobClass::LongGuest,
+            Tier::Migration | Tier::Long => JobClass::LongGuest,
         }
     }
 

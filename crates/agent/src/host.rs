@@ -213,13 +213,13 @@ impl Host {
         self.compilation_count < (self.config.guest_thread_count / 2).max(1)
     }
 
-    pub fn compile_module(&mut self, deployment: Deployment, module: Bytes) {
+    pub fn compile_module(&mut self, deployment: Deployment, module: Bytes, class: JobClass) {
         let (key, runtime) = (deployment.compute_program_key(), self.runtime.clone());
         self.module_downloads.remove_download(&key);
         if !self.has_module(&key) {
             self.programs.insert(key, None);
             self.compilation_count += 1;
-            self.spawn_job(JobClass::Foreground, move || Completion::Compiled {
+            self.spawn_job(class, move || Completion::Compiled {
                 key,
                 result: runtime.load_program(&deployment, &module),
             });

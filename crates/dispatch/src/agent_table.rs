@@ -128,6 +128,12 @@ impl AgentTable {
         if is_better { successor } else { first.filter(|_| status.is_responsive()) }
     }
 
+    /// Returns the healthy agent that ran `workload` under the previous leader.
+    pub fn find_inherited_owner(&self, workload: WorkloadIndex, app: AppId) -> Option<LinkIndex> {
+        let agent = self.planner.find_owner(app, workload)?.inherited?;
+        self.find_link(|link| link.node == agent && link.status.is_healthy())
+    }
+
     /// Returns the best responsive agent other than `owner`, in another zone if there is one.
     pub fn select_successor(
         &self,

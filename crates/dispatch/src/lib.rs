@@ -18,6 +18,7 @@ mod health;
 mod legacy_placement;
 mod link;
 mod planner;
+mod preparation;
 mod restore_reads;
 mod route;
 mod router;
@@ -26,7 +27,7 @@ mod supervision;
 mod sweep;
 mod workload_map;
 
-use std::time::Duration;
+use std::{collections::BTreeMap, time::Duration};
 
 pub use self::{
     affinity::{HomeAgents, select_home_agents},
@@ -61,6 +62,7 @@ use self::{
     dormancy::DormancyScanner,
     fragmentation::FragmentationScanner,
     link::Urgency,
+    preparation::Preparation,
     restore_reads::{RestoreReader, RestoreRequest},
     router::Router,
     sweep::Sweeper,
@@ -138,6 +140,8 @@ pub struct Dispatcher {
     fragmentation_scanner: FragmentationScanner,
     restore_reader: RestoreReader,
     delta_announcer: DeltaAnnouncer,
+    /// Of the latest deployment of each application that this leader has announced.
+    preparations: BTreeMap<AppId, Preparation>,
 
     /// The lease holders in the last proposed placement.
     proposed_agents: Vec<NodeId>,
@@ -183,6 +187,7 @@ impl Dispatcher {
             fragmentation_scanner: FragmentationScanner::default(),
             restore_reader: RestoreReader::default(),
             delta_announcer: DeltaAnnouncer::default(),
+            preparations: BTreeMap::new(),
 
             proposed_agents: state.placement.agents.clone(),
             has_unproposed_tables: false,
@@ -324,6 +329,10 @@ impl Dispatcher {
                 Notice::Utilization(utilization) => {
                     channel.utilization = utilization;
                     self.router.agent_table.planner.record_utilization(agent, utilization);
+                }
+                Notice::ModuleLoaded { app, deployment } => {
+                    let connection = channel.connection;
+                    self.record_loaded_module(connection, (app, deployment));
                 }
                 Notice::Load(_) => {}
                 Notice::Stopping => {

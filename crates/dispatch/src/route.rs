@@ -2,13 +2,14 @@
 //!
 //! A planned move never interrupts output: the new agent first folds as a standby, and becomes
 //! the owner when it reports that it is ready. After a failure the successor owns at once, and a
-//! suspected owner keeps its assignment until the successor is ready.
+//! suspected owner keeps its assignment until the successor is ready. A new leader starts from the
+//! agent that its predecessor used, so its first moves have a handover too.
 
 use std::collections::VecDeque;
 
 use arrayvec::ArrayVec;
 use tailfold_protocol::{
-    AppId, InputOffset, WorkloadIndex,
+    InputOffset, WorkloadIndex,
     agent::{Assignment, AssignmentRole, FeedItem},
 };
 
@@ -184,7 +185,7 @@ impl Route {
         workload: &Workload,
     ) -> bool {
         self.table_version = agent_table.version;
-        let Some(plan) = self.plan_roles(agent_table, index, workload.app) else { return false };
+        let Some(plan) = self.plan_roles(agent_table, index, workload) else { return false };
         let has_new_role = (plan.iter())
             .any(|(link, role)| self.find_feed(*link).is_none_or(|feed| feed.role != *role));
         self.feeds.retain(|feed| {
@@ -217,7 +218,7 @@ impl Route {
         &self,
         agent_table: &AgentTable,
         index: WorkloadIndex,
-        app: AppId,
+        &Workload { app, position, .. }: &Workload,
     ) -> Option<Plan> {
         if self.is_held {
             let standbys = self.feeds.iter().filter(|feed| !feed.role.is_owner);
@@ -242,9 +243,13 @@ impl Route {
             .max_by_key(|feed| {
                 (get_status(feed).is_responsive(), feed.role.is_owner, feed.is_ready)
             });
+        let is_inherited = self.feeds.is_empty() && position.next_input_offset > InputOffset(0);
+        let inherited = is_inherited.then(|| agent_table.find_inherited_owner(index, app));
+        let interim =
+            interim.map(|feed| feed.link).or(inherited.flatten().filter(|link| *link != intended));
         let intended_owns = has_second_owner
             || intended_feed.is_some_and(|feed| feed.role.is_owner)
-            || interim.is_none_or(|feed| get_status(feed) == Status::Suspected);
+            || interim.is_none_or(|link| agent_table.get_link(link).status == Status::Suspected);
 
         let mut plan = Plan::new();
         let mut add_role =
@@ -257,7 +262,7 @@ impl Route {
             .and_then(|attempt| {
                 agent_table.select_other_agent(index, [Some(intended), successor], attempt.into())
             });
-        if let Some(link) = third_owner.or(interim.map(|feed| feed.link)) {
+        if let Some(link) = third_owner.or(interim) {
             add_role(link, true);
         }
         add_role(intended, intended_owns);

@@ -126,6 +126,9 @@ impl Dispatcher {
         let has_changes = summary.has_changes || ends_legacy;
         agent_table.version += u32::from(has_changes);
         self.has_unproposed_tables |= has_changes;
+        if summary.has_memory_moves {
+            self.sweeper.start_full_sweep(now, &self.router);
+        }
         has_changes
     }
 

@@ -8,7 +8,7 @@ use std::time::Duration;
 use tailfold_protocol::{AppId, MonotonicTime, WorkloadIndex};
 use tailfold_shard_state::{ShardState, Workload};
 
-use crate::{health::Status, router::Router};
+use crate::{agent_table::AgentTable, health::Status, router::Router};
 
 const ROUTES_PER_SLICE: usize = 4096;
 const SLICE_INTERVAL: Duration = Duration::from_millis(1);
@@ -114,8 +114,17 @@ impl Sweeper {
         let route = routes.get_route(agent_table, index);
         let idle_tick_count = tick.wrapping_sub(route.progress_tick);
         let (is_needed, mut is_leaving) = (route.is_needed(), false);
+        let is_idle = !is_needed && idle_tick_count >= IDLE_TICK_COUNT;
+        let is_displaced = |agent_table: &AgentTable, link| {
+            agent_table.planner.is_short_of_memory(agent_table.get_link(link).node)
+                && agent_table.select_owner(index, workload.app).is_some_and(|owner| owner != link)
+        };
         route.feeds.retain(|feed| match agent_table.get_link(feed.link).status {
-            Status::Leaving if !is_needed && idle_tick_count >= IDLE_TICK_COUNT => {
+            status
+                if is_idle
+                    && (status == Status::Leaving
+                        || (status.is_healthy() && is_displaced(agent_table, feed.link))) =>
+            {
                 feed.push_release(agent_table, index);
                 route.table_version = 0;
                 false

@@ -74,6 +74,8 @@ pub enum AgentMessage {
     QueryReply(crate::live_query::QueryReply),
     /// From the leader, once on each connection: the shard stores the deltas of steps.
     DeltasEnabled,
+    /// From the leader: a deployment that it installs once its agents have sent [`Notice::ModuleLoaded`].
+    UpcomingDeployment { app: AppId, deployment: Box<Deployment> },
 }
 
 /// One event that a leader pushes to an agent.
@@ -247,6 +249,8 @@ pub enum Notice {
     },
     /// Repeated with each lease renewal.
     Utilization(Utilization),
+    /// The agent has compiled the module of an [`AgentMessage::UpcomingDeployment`], or has found it invalid.
+    ModuleLoaded { app: AppId, deployment: DeploymentId },
 }
 
 /// How much of one resource an agent uses for all its shards.

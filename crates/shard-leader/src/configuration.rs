@@ -3,8 +3,9 @@
 
 use std::{collections::BTreeMap, time::Duration};
 
+use tailfold_dispatch::Dispatcher;
 use tailfold_protocol::{
-    AppId, ConnectionId, DeploymentId, DirectiveId, Error, GroupId, MonotonicTime, NodeId,
+    AppId, ConnectionId, DeploymentId, Digest, DirectiveId, Error, GroupId, MonotonicTime, NodeId,
     RequestId, Role, Timestamp,
     backup::Period,
     blob::{decode_reference, encode_reference},
@@ -100,12 +101,20 @@ impl ConfigurationSync {
         }
     }
 
-    /// Proposes each fetched deployment whose module the shard has.
+    /// Returns the module of a deployment that the shard is about to install.
+    pub fn find_staged_module(&self, app: AppId, id: DeploymentId) -> Option<Digest> {
+        let deployment = &self.staged_deployments.get(&app)?.deployment;
+        (deployment.id == id).then_some(deployment.module_hash)
+    }
+
+    /// Proposes each fetched deployment whose module the shard has, once its agents have loaded that.
+    /// A rollback does not wait for them, and neither does a deployment that another update follows.
     fn propose_staged_deployments(
         &mut self,
         context: &mut Context<'_>,
         state: &ShardState,
         proposals: &mut Proposals,
+        dispatcher: &mut Dispatcher,
     ) {
         self.staged_deployments
             .retain(|app, staged| staged.deployment.id == state.get_latest_deployment(*app) + 1);
@@ -114,9 +123,18 @@ impl ConfigurationSync {
         {
             let earlier =
                 Releases(state.deployments.get(app.0 as usize).map_or(&[], Vec::as_slice));
+            let application = context.cluster_map.applications.get(app.0 as usize);
+            let is_urgent = deployment.is_rollback
+                || application.is_some_and(|application| {
+                    application.latest_deployment > deployment.id
+                        || application.latest_directive > state.get_latest_directive(app)
+                });
             if !*is_proposed
                 && (earlier.repeats_module(deployment)
                     || context.consensus.require_blob(deployment.module_hash, *source))
+                && (is_urgent
+                    || state.workloads.count_workloads(app) == 0
+                    || dispatcher.prepare_deployment(context, app, deployment))
             {
                 let module = encode_reference(deployment.module_hash);
                 proposals.push_command(Command::Deploy {
@@ -135,6 +153,7 @@ impl ConfigurationSync {
         state: &ShardState,
         store: &GroupStore,
         proposals: &mut Proposals,
+        dispatcher: &mut Dispatcher,
     ) -> Option<MonotonicTime> {
         let map = context.cluster_map;
         let version = map.active_version.max(FormatVersion::OLDEST_LIVE);
@@ -174,7 +193,7 @@ impl ConfigurationSync {
         {
             proposals.push_command(Command::ReviewPauses { app });
         }
-        self.propose_staged_deployments(context, state, proposals);
+        self.propose_staged_deployments(context, state, proposals, dispatcher);
         let versions = (map.version, state.history.get_rewind_time());
         let settlement = context.find_override_settlement().map(RecoveryReport::Settlement);
         if (self.synchronized_versions == versions && settlement.is_none())

@@ -9,7 +9,10 @@ use std::collections::BTreeMap;
 
 use tailfold_protocol::{
     AppId, ConnectionId, Digest, Error, MonotonicTime, RequestId, Term, WorkloadIndex,
-    agent::AgentMessage, machine::Network, message::Response, step::Position,
+    agent::AgentMessage,
+    machine::{JobClass, Network},
+    message::Response,
+    step::Position,
     time::select_earliest,
 };
 
@@ -92,6 +95,7 @@ impl Shard {
             scope.fetcher.reset_requests(None);
             scope.uploader.restart_uploads();
             slots.iter_mut().for_each(|slot| slot.detach_leader(&mut scope));
+            self.preloader.remove_upcoming_deployments(&mut self.catalog);
         }
     }
 
@@ -137,6 +141,11 @@ impl Shard {
                     self.preloader.add_deployment(app, id);
                 }
             }
+            AgentMessage::UpcomingDeployment { app, deployment } if is_main => {
+                let (id, key) = (deployment.id, deployment.compute_program_key());
+                self.catalog.insert((app, id), (*deployment, key));
+                self.preloader.add_upcoming_deployment(app, id);
+            }
             AgentMessage::DeltasEnabled if is_main => scope.port.are_deltas_enabled = true,
             AgentMessage::History { workload, result } => {
                 if let Some(request) = scope.fetcher.take_restore_request(connection, workload)
@@ -165,8 +174,12 @@ impl Shard {
         };
         match response {
             (Resource::Module { app, deployment }, Ok(module)) => {
-                if let Some((deployment, _)) = scope.catalog.get(&(app, deployment)) {
-                    scope.host.compile_module(deployment.clone(), module);
+                let class = match self.preloader.is_upcoming(app, deployment) {
+                    true => JobClass::LongGuest,
+                    false => JobClass::Foreground,
+                };
+                if let Some((deployment, _)) = self.catalog.get(&(app, deployment)) {
+                    environment.host.compile_module(deployment.clone(), module, class);
                 }
             }
             (resource @ Resource::Module { .. }, Err(error)) => {
@@ -211,6 +224,8 @@ impl Shard {
             return None;
         }
         self.preloader.request_next_module(&self.catalog, environment.host, &mut self.fetcher);
+        let modules = (&self.catalog, &*environment.host);
+        self.preloader.load_upcoming_modules(modules, &mut self.fetcher, &mut self.port);
         let (mut scope, slots, queues) = self.enter_scope(environment);
         queues.flush_dirty_slots(&mut scope, slots);
         let run_deadline = queues.run_slots(&mut scope, slots, budget_ns);

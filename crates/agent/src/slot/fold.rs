@@ -156,10 +156,15 @@ impl Slot {
     }
 
     fn fold_in_job(&mut self, scope: &mut Scope<'_>, mut task: FoldTask) {
+        let short_tier = match task.migrations.is_empty() {
+            true => Tier::Short,
+            false if self.footprint.instance_bytes <= MAX_SMALL_INSTANCE_BYTES => Tier::Migration,
+            false => Tier::Long,
+        };
         let tier;
         (tier, task.budget_ns, task.gas_allowance) = match self.is_next_input_long {
             true => (Tier::Long, 0, u64::MAX),
-            false => (Tier::Short, JOB_QUANTUM_NS, JOB_GAS_ALLOWANCE),
+            false => (short_tier, JOB_QUANTUM_NS, JOB_GAS_ALLOWANCE),
         };
         let copy_bytes = MIGRATION_COPY_COUNT * self.footprint.instance_bytes;
         let targets = task.migrations.iter().map(|(_, target)| target.get_initial_memory_bytes());

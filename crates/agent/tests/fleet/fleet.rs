@@ -57,6 +57,9 @@ pub struct Agent {
     pub speed: f64,
     /// The share of each [`SLICE_PERIOD_MS`] in which the machine runs it.
     pub capacity_cores: f64,
+    pub memory_budget_bytes: f64,
+    /// Of the states that it owns.
+    pub memory_bytes: f64,
     meter: LoadMeter,
     next_tick_ms: u32,
     cpu_us: f64,
@@ -87,6 +90,8 @@ struct Workload {
     next_owner: Option<usize>,
     queued_on: Option<usize>,
     needs_restore: bool,
+    /// Whether the current leader has assigned it. A move has no handover otherwise.
+    is_assigned: bool,
     plan_version: u32,
 }
 
@@ -200,6 +205,8 @@ impl Fleet {
                 state: AgentState::Running,
                 speed: self.random.draw_value(0.8..1.2),
                 capacity_cores: if self.agents.len() % 4 == 3 { 0.5 } else { 1.0 },
+                memory_budget_bytes: f64::MAX,
+                memory_bytes: 0.0,
                 meter: LoadMeter::new(1),
                 next_tick_ms: 0,
                 cpu_us: 0.0,
@@ -219,6 +226,24 @@ impl Fleet {
             }
             leader.planner.set_home_agents(home);
         }
+    }
+
+    /// Gives each shard a new leader, which has only the replicated tables.
+    pub fn change_leaders(&mut self) {
+        let now = self.get_time();
+        for leader in &mut self.leaders {
+            let (tables, home) = (leader.planner.build_tables(), leader.planner.get_home_agents());
+            let seed = self.random.draw_index(1 << 30) as u64;
+            let mut planner = Planner::new(now, EXPENSIVE_INPUT_US, &tables, seed);
+            planner.set_home_agents(home.clone());
+            (leader.planner, leader.is_plan_due) = (planner, true);
+            leader.plan_version += 1;
+        }
+        self.workloads.iter_mut().for_each(|workload| workload.is_assigned = false);
+    }
+
+    pub fn get_owner(&self, key: usize) -> usize {
+        self.workloads[key].owner.expect("the key has had an input")
     }
 
     /// Returns the mean number of agents that a leader is connected to.
@@ -347,14 +372,17 @@ impl Fleet {
             let successors = leader.fitnesses.iter().map(|(node, _)| *node);
             let mut candidates = planned.into_iter().flatten().chain(successors);
             let agent = candidates.find(is_ready).expect("a shard has an agent").index as usize;
-            let is_working = |owner: &usize| {
-                self.get_fitness(*owner) == Some(Fitness::Ready)
-                    || self.agents[*owner].state == AgentState::Stopping
-            };
             let Workload { owner, next_owner, .. } = self.workloads[key];
+            let is_working = owner.is_some_and(|owner| {
+                self.get_fitness(owner) == Some(Fitness::Ready)
+                    || self.agents[owner].state == AgentState::Stopping
+            });
+            let inherited = leader.planner.find_owner(APP, to_index(key)).and_then(|x| x.inherited);
+            let is_assigned = std::mem::replace(&mut self.workloads[key].is_assigned, true)
+                || inherited == owner.map(to_node);
             if owner == Some(agent) {
                 self.workloads[key].next_owner = None;
-            } else if owner.filter(is_working).is_none() {
+            } else if !(is_working && is_assigned) {
                 self.set_owner(key, agent, true);
             } else if next_owner != Some(agent) {
                 self.workloads[key].next_owner = Some(agent);
@@ -368,7 +396,12 @@ impl Fleet {
 
     fn set_owner(&mut self, key: usize, agent: usize, needs_restore: bool) {
         let workload = &mut self.workloads[key];
-        let is_move = workload.owner.replace(agent).is_some();
+        let previous_owner = workload.owner.replace(agent);
+        let is_move = previous_owner.is_some();
+        self.agents[agent].memory_bytes += self.state_bytes[key];
+        if let Some(owner) = previous_owner {
+            self.agents[owner].memory_bytes -= self.state_bytes[key];
+        }
         self.outcomes[self.now_ms as usize / 1000].move_count += u64::from(is_move);
         (workload.next_owner, workload.needs_restore) = (None, needs_restore && is_move);
         self.queue_workload(key);
@@ -460,7 +493,14 @@ impl Fleet {
             waiting_cpu_time: Duration::from_micros((waiting_us / agent.speed) as u64),
         };
         let shard_count = agent.ports.len() as u16;
-        let load = AgentLoad { shard_count, ..agent.meter.record_sample(now, sample) };
+        let (memory_bytes, memory_budget_bytes) =
+            (agent.memory_bytes as u64, agent.memory_budget_bytes as u64);
+        let load = AgentLoad {
+            shard_count,
+            memory_bytes,
+            memory_budget_bytes,
+            ..agent.meter.record_sample(now, sample)
+        };
         for (shard, port) in &mut agent.ports {
             let leader = &mut self.leaders[*shard];
             let cpu_ns = port.usages.values().map(|usage| usage.cpu_ns).sum();

@@ -29,6 +29,13 @@ fn start_fleet(utilization: f64) -> Fleet {
     warm_up(create_fleet(utilization))
 }
 
+fn start_fleet_with_large_states(utilization: f64) -> Fleet {
+    let (mut fleet, mut random) = (create_fleet(utilization), Random(0));
+    // A Pareto distribution with a mean of 4.5 MB.
+    fleet.state_bytes.fill_with(|| 100e3 / random.draw_value(0.0224..1.0).powi(2));
+    warm_up(fleet)
+}
+
 /// Raises the load gradually.
 fn warm_up(mut fleet: Fleet) -> Fleet {
     for rate_factor in [0.25, 0.5, 0.75, 1.0, 1.0, 1.0] {
@@ -75,11 +82,7 @@ fn follows_shifting_keys_at_80_percent() {
 
 #[test]
 fn follows_shifting_keys_with_states_of_up_to_200_megabytes() {
-    let mut fleet = create_fleet(0.7);
-    let mut random = Random(0);
-    // A Pareto distribution with a mean of 4.5 MB.
-    fleet.state_bytes.fill_with(|| 100e3 / random.draw_value(0.0224..1.0).powi(2));
-    run_shifting_load(warm_up(fleet));
+    run_shifting_load(start_fleet_with_large_states(0.7));
 }
 
 #[test]
@@ -179,4 +182,40 @@ fn uses_agents_that_join_and_carries_their_restarts() {
         }
     }
     check_outcome(&mut fleet, 0..16, 0.999);
+}
+
+#[test]
+fn a_new_leader_paces_the_return_of_workloads_to_restarted_agents() {
+    let mut fleet = create_fleet(0.6);
+    fleet.state_bytes.fill(2e6);
+    let mut fleet = warm_up(fleet);
+    for (state, duration_ms) in [(AgentState::Dead, 12_000), (AgentState::Running, 100)] {
+        fleet.agents.iter_mut().step_by(8).for_each(|agent| agent.state = state);
+        fleet.run_for(duration_ms);
+    }
+    fleet.change_leaders();
+    check_outcome(&mut fleet, 12..22, 0.999);
+}
+
+#[test]
+fn moves_workloads_from_an_agent_that_is_short_of_memory() {
+    let mut fleet = start_fleet(0.55);
+    fleet.run_for(10_000);
+    let budget_bytes = fleet.agents[0].memory_bytes * 4.0;
+    fleet.agents.iter_mut().for_each(|agent| agent.memory_budget_bytes = budget_bytes);
+    fleet.agents[0].memory_budget_bytes = budget_bytes / 5.0;
+    check_outcome(&mut fleet, 10..25, 0.999);
+    let share = fleet.agents[0].memory_bytes / fleet.agents[0].memory_budget_bytes;
+    assert!((0.1..0.8).contains(&share), "share={share}");
+}
+
+#[test]
+fn a_key_that_overloads_a_slow_core_alone_leaves_it() {
+    let mut fleet = create_fleet(0.55);
+    fleet.traffic.demand_cores[0] = 0.4;
+    fleet.traffic.update_rates();
+    let mut fleet = warm_up(fleet);
+    let owner = fleet.get_owner(0);
+    fleet.agents[owner].speed = 0.3;
+    check_outcome(&mut fleet, 2..10, 0.999);
 }

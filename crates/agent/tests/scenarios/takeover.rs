@@ -4,7 +4,7 @@ use std::{cell::Cell, time::Duration};
 
 use tailfold_agent::AgentConfig;
 use tailfold_dispatch::{DispatchConfig, TakeoverPolicy};
-use tailfold_protocol::{DeploymentId, NodeId, deployment::GuestLimits};
+use tailfold_protocol::{DeploymentId, NodeId, deployment::GuestLimits, machine::JobClass};
 
 use crate::{
     cluster::{Cluster, NEIGHBOR_APP, to_agent, to_key},
@@ -339,4 +339,27 @@ fn a_successor_that_pauses_during_its_restores_is_not_suspected() {
     let successor = cluster.describe_workload(&to_key(0)).owner.unwrap();
     measure_freeze(&mut cluster, successor, 70);
     assert_eq!(cluster.get_status().hedge_count, 0);
+}
+
+#[test]
+fn a_new_leader_moves_a_workload_that_it_has_not_assigned_with_a_handover() {
+    let config = DispatchConfig { expensive_input_us: 0, ..DispatchConfig::default() };
+    let mut cluster = Cluster::start(3, config, AgentConfig::default());
+    cluster.run_load(1000);
+    cluster.finish_outputs();
+    let owners = cluster.list_owners();
+    cluster.kill_agent(owners[0]);
+    cluster.run_load(1000);
+    cluster.finish_outputs();
+
+    cluster.change_leader();
+    cluster.start_agent(owners[0]);
+    cluster.get_agent(owners[0]).held_class = Some(JobClass::Restore);
+    cluster.run_idle(3000);
+    cluster.run_load(200);
+    assert!(cluster.finish_outputs() < NO_STALL);
+    cluster.get_agent(owners[0]).held_class = None;
+    cluster.run_load(200);
+    assert!(cluster.finish_outputs() < NO_STALL);
+    assert_eq!(cluster.list_owners(), owners);
 }

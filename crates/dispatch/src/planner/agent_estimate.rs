@@ -20,8 +20,9 @@ const STANDING_QUEUE_DELAY_US: u32 = 40_000;
 const MIN_RECOVERY_LEVEL: f32 = 0.2;
 /// The time for a handover and for a sample that shows it.
 const HANDOVER_TIME: Duration = Duration::from_millis(45);
-/// An agent that has filled this share of its memory budget takes no workload that another can take.
-const MAX_MEMORY_SHARE: f64 = 0.8;
+/// An agent that has filled this share of its memory budget gives up workloads, and takes none that
+/// another can take.
+pub(super) const MAX_MEMORY_SHARE: f32 = 0.8;
 
 pub(super) struct AgentEstimate {
     load: AgentLoad,
@@ -34,6 +35,7 @@ pub(super) struct AgentEstimate {
     relieved_at: Option<MonotonicTime>,
     /// When the agent is expected to have restored what this leader has moved to it.
     pub restored_at: MonotonicTime,
+    pub next_memory_relief_at: MonotonicTime,
 }
 
 impl AgentEstimate {
@@ -46,6 +48,7 @@ impl AgentEstimate {
             unreported_level: 0.0,
             relieved_at: None,
             restored_at: now,
+            next_memory_relief_at: now,
         }
     }
 
@@ -82,8 +85,15 @@ impl AgentEstimate {
         self.load.shard_count.max(1).into()
     }
 
-    pub fn has_free_memory(&self) -> bool {
-        self.load.memory_bytes as f64 <= self.load.memory_budget_bytes as f64 * MAX_MEMORY_SHARE
+    /// Returns the used bytes and the budget.
+    pub fn get_memory_bytes(&self) -> (f32, f32) {
+        (self.load.memory_bytes as f32, self.load.memory_budget_bytes as f32)
+    }
+
+    /// Returns the room below [`MAX_MEMORY_SHARE`], which is negative above it.
+    pub fn get_free_bytes(&self) -> f32 {
+        let (used_bytes, budget_bytes) = self.get_memory_bytes();
+        budget_bytes * MAX_MEMORY_SHARE - used_bytes
     }
 
     pub fn get_recent_level(&self) -> f32 {

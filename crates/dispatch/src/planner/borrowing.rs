@@ -17,7 +17,9 @@ const RETURN_LEVEL: f32 = 0.6;
 const RETURN_DELAY: Duration = Duration::from_secs(60);
 /// The share of an unknown agent that is expected to be free.
 const EXPECTED_ROOM: f32 = 0.3;
-const MAX_DIAL_COUNT: usize = 256;
+/// A trial dials this many agents at most, and two more for each that the previous one has added. So
+/// leaders dial few while the whole fleet is busy.
+const BASE_DIAL_COUNT: usize = 4;
 /// The time between trials doubles while they find no room.
 const MIN_TRIAL_INTERVAL: Duration = Duration::from_millis(250);
 const MAX_TRIAL_INTERVAL: Duration = Duration::from_secs(16);
@@ -57,13 +59,14 @@ impl Planner {
             }
             _ => MIN_TRIAL_INTERVAL,
         };
-        self.borrower.trial =
-            Some(Trial { started_at: now, interval, mean_level, used_agent_count });
+        let trial = Trial { started_at: now, interval, mean_level, used_agent_count };
+        let added_count = (self.borrower.trial.replace(trial))
+            .map_or(0, |previous| used_agent_count.saturating_sub(previous.used_agent_count));
         // The borrowed agents also serve other shards, so they count only while they are overloaded.
         let missing_cores = ((mean_level - BORROWING_LEVEL) * self.fleet.home.all.len() as f32)
             .max((mean_level - 1.0) * used_agent_count as f32);
         let dial_count = missing_cores / EXPECTED_ROOM;
-        MAX_DIAL_COUNT.min(dial_count.ceil() as usize)
+        (BASE_DIAL_COUNT + 2 * added_count).min(dial_count.ceil() as usize)
     }
 
     /// Returns whether the buckets of a borrowed agent went to the home agents.

@@ -27,6 +27,8 @@ pub(super) struct Bucket {
     pub owner: AgentIndex,
     /// Runs the bucket while `owner` is unfit, and until the bucket has returned.
     pub substitute: Option<AgentIndex>,
+    /// Ran the bucket under the previous leader, and may still have its instances.
+    pub inherited_agent: Option<AgentIndex>,
     /// Whether a workload has a standby, which is then its best substitute.
     pub has_standby: bool,
     /// The size of the last workload that was reported, or 0.
@@ -68,10 +70,10 @@ impl BucketTable {
 
     /// Returns `None` if the bucket count of `stored` is not a power of two.
     pub fn from_stored(now: MonotonicTime, stored: &OwnerTable) -> Option<Self> {
-        let create_bucket = |(owner, index): (&AgentIndex, u16)| Bucket {
-            owner: *owner,
-            substitute: stored.substitutes.get(&index).copied(),
-            ..Bucket::default()
+        let create_bucket = |(owner, index): (&AgentIndex, u16)| {
+            let substitute = stored.substitutes.get(&index).copied();
+            let inherited_agent = substitute.or(Some(*owner));
+            Bucket { owner: *owner, substitute, inherited_agent, ..Bucket::default() }
         };
         let buckets: Vec<_> = stored.owners.iter().zip(0..=u16::MAX).map(create_bucket).collect();
         (buckets.len().is_power_of_two())

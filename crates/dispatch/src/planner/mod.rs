@@ -7,6 +7,7 @@
 //! |---|---|
 //! | `width` | How many agents an application uses before any is busy |
 //! | `rebalancing` | Which buckets leave a busy or an unfit agent, and for which others |
+//! | `memory` | Which buckets leave an agent that is short of memory |
 //! | `borrowing` | When the shard uses agents beyond its home agents |
 //!
 //! Leaders do not coordinate. Each takes the same fraction of its own work from a busy agent, and
@@ -17,6 +18,7 @@ mod agent_estimate;
 mod borrowing;
 mod buckets;
 mod demand;
+mod memory;
 mod rebalancing;
 mod width;
 
@@ -40,6 +42,8 @@ type AgentIndex = u32;
 
 /// The interval of the decisions that no overload and no failure requires at once.
 pub const PLANNING_INTERVAL: Duration = Duration::from_millis(250);
+/// An agent keeps the instance of a workload for this long after the end of its assignment.
+const RELEASED_INSTANCE_LIFETIME: Duration = Duration::from_secs(30);
 /// The resolution of the arrival counts under load.
 const COUNT_INTERVAL: Duration = Duration::from_millis(50);
 
@@ -60,6 +64,8 @@ pub struct PlanSummary {
     pub has_changes: bool,
     /// Whether buckets left a fit agent because of its load.
     pub has_load_moves: bool,
+    /// Whether some left because of its memory, so that idle workloads must move too.
+    pub has_memory_moves: bool,
     /// The number of further agents that the shard should connect to.
     pub dial_count: usize,
 }
@@ -70,6 +76,8 @@ pub struct WorkloadOwner {
     pub owner: NodeId,
     /// Precedes `owner`, which is or was unfit.
     pub substitute: Option<NodeId>,
+    /// Has the workload's instance, unless this leader has assigned it elsewhere.
+    pub inherited: Option<NodeId>,
 }
 
 #[derive(Default)]
@@ -122,6 +130,9 @@ pub struct Planner {
     has_substitutes: bool,
     borrower: Borrower,
     random: rebalancing::Random,
+    started_at: MonotonicTime,
+    /// Whether the agents still have the instances that the previous leader assigned.
+    has_inherited_instances: bool,
     next_round_at: MonotonicTime,
     next_count_at: MonotonicTime,
     /// Whether a table has changed outside [`Self::plan_placement`].
@@ -145,6 +156,8 @@ impl Planner {
             has_substitutes: false,
             borrower: Borrower::default(),
             random: rebalancing::Random::new(seed),
+            started_at: now,
+            has_inherited_instances: true,
             next_round_at: now,
             next_count_at: now,
             has_unplanned_changes: false,
@@ -187,6 +200,7 @@ impl Planner {
         Some(WorkloadOwner {
             owner: to_node(bucket.owner),
             substitute: bucket.substitute.map(to_node),
+            inherited: bucket.inherited_agent.filter(|_| self.has_inherited_instances).map(to_node),
         })
     }
 
@@ -301,6 +315,7 @@ impl Planner {
         let has_new_fitness = previous_fitnesses != fleet.fitnesses;
         let is_round = self.next_round_at <= now;
         if is_round {
+            self.has_inherited_instances = now < self.started_at + RELEASED_INSTANCE_LIFETIME;
             self.next_round_at = now.get_next_multiple(PLANNING_INTERVAL);
         }
         let mut has_changes = std::mem::take(&mut self.has_unplanned_changes);
@@ -312,12 +327,18 @@ impl Planner {
         let has_substitutions = (has_changes || has_new_fitness || is_round)
             && (self.end_substitutions(now, &previous_fitnesses, is_round)
                 | self.replace_unfit_agents());
-        let has_load_moves = self.relieve_agents(now, is_round);
+        let has_memory_moves = is_round && self.relieve_memory(now);
+        let has_load_moves = self.relieve_agents(now, is_round) || has_memory_moves;
         if (is_round && self.return_borrowed_agent(now)) || has_substitutions || has_load_moves {
             self.update_used_agents();
             has_changes = true;
         }
-        PlanSummary { has_changes, has_load_moves, dial_count: self.count_dials(now) }
+        PlanSummary {
+            has_changes,
+            has_load_moves,
+            has_memory_moves,
+            dial_count: self.count_dials(now),
+        }
     }
 
     fn update_used_agents(&mut self) {

@@ -68,7 +68,7 @@ impl Random {
     }
 
     /// Draws one of `targets` with a probability in proportion to its weight.
-    fn draw_target<'a>(
+    pub fn draw_target<'a>(
         &mut self,
         targets: &'a mut [Target],
         get_weight: impl Fn(&Target) -> f32,
@@ -87,14 +87,27 @@ pub(super) struct Target {
     pub agent: AgentIndex,
     pub capacity_cores: f32,
     pub level: f32,
+    pub free_bytes: f32,
     shard_count: f32,
     restored_at: MonotonicTime,
 }
 
 impl Target {
-    /// Expects `cores` from this leader, and as much from some of the `leader_count` leaders that
+    pub fn has_room_for(&self, candidate: &Candidate) -> bool {
+        self.level + candidate.cores / self.capacity_cores < MAX_TARGET_LEVEL
+            && candidate.size_bytes <= self.free_bytes
+    }
+
+    /// Expects `candidate` with `cores` from this leader, and as much from some of the `leader_count` leaders that
     /// move work for the same reason. A single large bucket has no such counterparts.
-    fn add_demand(&mut self, fleet: &mut Fleet, cores: f32, leader_count: f32) {
+    pub fn add_bucket(
+        &mut self,
+        fleet: &mut Fleet,
+        candidate: &Candidate,
+        cores: f32,
+        leader_count: f32,
+    ) {
+        self.free_bytes -= candidate.size_bytes;
         let other_count = (leader_count.min(self.shard_count) - 1.0) / 2.0;
         let cores = cores + other_count * cores.min(MIN_LEVEL_GAP / 2.0);
         self.level += cores / self.capacity_cores;
@@ -103,10 +116,12 @@ impl Target {
 }
 
 /// A bucket that can move.
-struct Candidate {
+pub(super) struct Candidate {
     app_index: usize,
     bucket_index: usize,
-    cores: f32,
+    pub cores: f32,
+    /// At least 1.
+    pub size_bytes: f32,
     move_s: f32,
     /// That a workload has an input within [`RETURN_HORIZON_S`]. It moves at its next one.
     move_probability: f32,
@@ -138,7 +153,10 @@ impl Fleet {
         candidate: &Candidate,
     ) -> bool {
         let is_ready = self.fitnesses.get(&owner) == Some(&Fitness::Ready);
-        let Some(estimate) = self.estimates.get_mut(&owner) else { return is_ready };
+        let Some(estimate) = self.estimates.get_mut(&owner) else {
+            // Only an agent of release 0.4 reports its utilization without a load.
+            return is_ready && self.utilizations.contains_key(&owner);
+        };
         let is_admitted = is_ready
             && estimate.restored_at < now + PLANNING_INTERVAL
             && estimate.get_recent_level() < MAX_TARGET_LEVEL;
@@ -156,7 +174,8 @@ impl Fleet {
     pub fn list_targets(&self, is_urgent: bool) -> Vec<Target> {
         (self.estimates.iter())
             .filter(|(agent, estimate)| {
-                self.fitnesses.get(agent) == Some(&Fitness::Ready) && estimate.has_free_memory()
+                self.fitnesses.get(agent) == Some(&Fitness::Ready)
+                    && estimate.get_free_bytes() >= 0.0
             })
             .map(|(agent, estimate)| {
                 let min_level = if is_urgent { 0.0 } else { estimate.get_settled_level() };
@@ -164,6 +183,7 @@ impl Fleet {
                     agent: *agent,
                     capacity_cores: estimate.get_capacity_cores(),
                     level: estimate.get_recent_level().max(min_level) + estimate.get_queue_level(),
+                    free_bytes: estimate.get_free_bytes(),
                     shard_count: estimate.get_shard_count(),
                     restored_at: estimate.restored_at,
                 }
@@ -203,6 +223,7 @@ impl Application {
                         app_index,
                         bucket_index,
                         cores,
+                        size_bytes: (size_bytes * table.workloads_per_bucket).max(1.0),
                         move_s,
                         move_probability,
                         move_cores,
@@ -221,13 +242,17 @@ struct Source {
 }
 
 impl Planner {
-    fn get_bucket_mut(&mut self, candidate: &Candidate) -> &mut Bucket {
+    pub(super) fn is_member(&self, agent: AgentIndex) -> bool {
+        self.used_agents.contains(&agent) || self.fleet.is_home(agent)
+    }
+
+    pub(super) fn get_bucket_mut(&mut self, candidate: &Candidate) -> &mut Bucket {
         let table = self.applications[candidate.app_index].table.as_mut();
         &mut table.expect("a candidate is a bucket of a table").buckets[candidate.bucket_index]
     }
 
     /// Lists the buckets that `is_included` accepts, with the highest demand first.
-    fn list_buckets(&self, is_included: impl Fn(&Bucket) -> bool) -> Vec<Candidate> {
+    pub(super) fn list_buckets(&self, is_included: impl Fn(&Bucket) -> bool) -> Vec<Candidate> {
         let applications = self.applications.iter().enumerate();
         let mut candidates: Vec<_> = applications
             .flat_map(|(index, application)| application.list_candidates(index, &is_included))
@@ -257,7 +282,7 @@ impl Planner {
                 room.max(MIN_FORCED_ROOM).powi(2) * target.capacity_cores
             };
             let Some(target) = self.random.draw_target(&mut targets, get_weight) else { continue };
-            target.add_demand(&mut self.fleet, candidate.cores, f32::MAX);
+            target.add_bucket(&mut self.fleet, candidate, candidate.cores, f32::MAX);
             assign_agent(self.get_bucket_mut(candidate), target.agent);
         }
         !candidates.is_empty() && !targets.is_empty()
@@ -388,9 +413,8 @@ impl Planner {
         let max_borrowed_level =
             mean_level - MIN_BORROWED_ROOM * if mean_level > MAX_TARGET_LEVEL { 1.0 } else { 2.0 };
         targets.retain(|target| {
-            let is_member =
-                self.used_agents.contains(&target.agent) || self.fleet.is_home(target.agent);
-            target.agent != agent && (is_member || target.level < max_borrowed_level)
+            target.agent != agent
+                && (self.is_member(target.agent) || target.level < max_borrowed_level)
         });
         // The agent's other leaders move the same fraction of their buckets.
         let mut remaining_cores = own_cores * (level - mean_level) / level;
@@ -419,6 +443,7 @@ impl Planner {
                     target.level + (candidate.cores + candidate.move_cores) / target.capacity_cores;
                 let is_better = (is_trial || new_level < source_level - gap / 2.0)
                     && (if is_large { target.level } else { new_level }) < MAX_TARGET_LEVEL
+                    && candidate.size_bytes <= target.free_bytes
                     && (candidate.move_s < LONG_MOVE_S || target.restored_at <= now)
                     && (!is_dominant
                         || target.capacity_cores > capacity_cores * min_capacity_factor);
@@ -428,8 +453,9 @@ impl Planner {
             let Some(target) = planner.random.draw_target(&mut targets, get_weight) else {
                 return 0.0;
             };
-            target.add_demand(
+            target.add_bucket(
                 &mut planner.fleet,
+                candidate,
                 candidate.cores + candidate.move_cores,
                 leader_count,
             );

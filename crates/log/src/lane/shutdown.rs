@@ -3,13 +3,17 @@
 use std::time::Duration;
 
 use tailfold_consensus::StopConditions;
-use tailfold_protocol::MonotonicTime;
+use tailfold_health::PeerView;
+use tailfold_protocol::{MonotonicTime, NodeId};
 
 use super::Lane;
 use crate::{node::NodeError, replica::Replica};
 
-/// The longest wait for other replicas to take over, and for a recently restarted one to catch up.
+/// The longest wait for other replicas to take over.
 const HANDOVER_TIMEOUT: Duration = Duration::from_millis(500);
+/// The longest wait for a recently restarted node to catch up, because commits would otherwise wait for it.
+/// With [`TOKEN_TIMEOUT`], it fits the event loop's timeout of a graceful stop.
+const CATCH_UP_TIMEOUT: Duration = Duration::from_millis(3500);
 /// Followers keep acknowledging for this long, so that the inputs which leaders have sent to agents commit.
 const MIN_HANDOVER_DURATION: Duration = Duration::from_millis(50);
 /// A peer that has not recorded a stop token within this time counts as failed.
@@ -29,11 +33,24 @@ impl Lane {
         self.shutdown.get_or_insert(Shutdown::HandingOver { started_at: now });
     }
 
+    fn select_handover_timeout(&self) -> Duration {
+        let (peers, own_node) = (&self.state.peers, self.state.info.get_node_id());
+        let is_catching_up = |node: &NodeId| {
+            let health = peers.get_health(*node).filter(|_| !peers.is_silent(*node));
+            *node != own_node
+                && health.is_some_and(|health| health.is_catching_up && !health.is_stopping)
+        };
+        match peers.list_placed_nodes().iter().any(is_catching_up) {
+            true => CATCH_UP_TIMEOUT,
+            false => HANDOVER_TIMEOUT,
+        }
+    }
+
     pub(super) fn advance_shutdown(&mut self) -> Result<(), NodeError> {
         let now = self.state.info.now.monotonic;
         match self.shutdown {
             Some(Shutdown::HandingOver { started_at })
-                if now >= started_at + HANDOVER_TIMEOUT
+                if now >= started_at + self.select_handover_timeout()
                     || now >= started_at + MIN_HANDOVER_DURATION
                         && self.replicas.values().all(|replica| {
                             replica.has_handed_over(&self.state.info, &self.state.peers)

@@ -1,7 +1,7 @@
 //! Routes each client request to the part of a leader that serves it.
 
 use tailfold_protocol::{
-    Error,
+    Error, Role,
     fault::FaultRange,
     kafka::{KafkaCommand, KafkaResponse},
     live_query::MAX_ARGUMENT_BYTES,
@@ -11,7 +11,7 @@ use tailfold_protocol::{
 };
 use tailfold_service::{Context, Requester, Session};
 use tailfold_shard_state::{Command, ShardState};
-use tailfold_storage::GroupStore;
+use tailfold_storage::{GroupStore, Query};
 
 use super::Leader;
 use crate::{
@@ -195,6 +195,13 @@ impl Leader {
             if self.summary_scanner.defer_request(read.requester) {
                 return Ok(());
             }
+        }
+        if let ShardRequest::GetModule { app, deployment, range } = read.request
+            && read.session.peer.role == Role::Agent
+            && let Some(digest) = self.configuration.find_staged_module(app, deployment)
+        {
+            self.reads.queue_query(read, Query::Blob { digest, range });
+            return Ok(());
         }
         match select_answer(&self.create_describer(context, state), store, &read)? {
             Answer::Response(response) => read.requester.send_shard_result(context, Ok(response)),
