@@ -41,6 +41,7 @@ impl Simulation {
             _ => (0, FIRST_RESERVE_VERSION),
         };
         let version = first + self.faults.deployment_count % (end - first);
+        let version = self.profile.export_form.get_first_version() + version;
         self.build_change_request(build_deployment(version, Default::default()))
     }
 

@@ -2,16 +2,66 @@
 
 use std::sync::OnceLock;
 
-use tailfold_protocol::{Digest, Timestamp, deployment::GuestLimits};
+use tailfold_protocol::{
+    Digest, Timestamp,
+    deployment::{Deployment, GuestLimits},
+};
 use tailfold_runtime::{PreparedModule, Runtime, RuntimeConfig};
 
-/// Versions differ in a constant of the hash.
+/// The number of versions of each [`ExportForm`]. They differ in a constant of the hash.
 pub const VERSION_COUNT: u32 = 7;
 /// The versions from this one on also have a reserve.
 pub const FIRST_RESERVE_VERSION: u32 = 4;
 
+/// The path of the reserve in [`ExportForm::Json`].
+pub const RESERVE_PATH: &str = "/reserve";
+
 pub fn has_reserve(version: u32) -> bool {
-    version >= FIRST_RESERVE_VERSION
+    version % VERSION_COUNT >= FIRST_RESERVE_VERSION
+}
+
+/// How the modules of one run export their state.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub enum ExportForm {
+    /// Bytes that omit a reserve of 0.
+    #[default]
+    Sparse,
+    /// Bytes that end with any reserve. Only a return to an earlier module may remove one of 0.
+    Suffix,
+    Json,
+}
+
+impl ExportForm {
+    pub const ALL: [Self; 3] = [Self::Sparse, Self::Suffix, Self::Json];
+
+    pub fn from_version(version: u32) -> Self {
+        Self::ALL[(version / VERSION_COUNT) as usize]
+    }
+
+    pub fn get_first_version(self) -> u32 {
+        self as u32 * VERSION_COUNT
+    }
+
+    fn format_state_functions(self) -> String {
+        let condition = match self {
+            Self::Sparse => "(i64.ne (global.get $reserve) (i64.const 0))",
+            Self::Suffix => "(i32.const HAS_RESERVE)",
+            Self::Json => return include_str!("guest_json_state.wat").into(),
+        };
+        include_str!("guest_binary_state.wat").replace("EXPORTS_RESERVE", condition)
+    }
+}
+
+/// Returns whether `target` must be refused for removing `reserve` from the state of `version`.
+pub fn is_removal_refused(version: u32, reserve: u64, target: &Deployment) -> bool {
+    let form = ExportForm::from_version(version);
+    let is_loss =
+        reserve != 0 || (form == ExportForm::Suffix && !target.returns_to_earlier_module());
+    let is_declared = target.allowed_changes.iter().any(|path| path == RESERVE_PATH);
+    is_loss
+        && target.has_v3_rules()
+        && !target.allows_state_change
+        && !(is_declared && form == ExportForm::Json)
 }
 
 pub struct Guests {
@@ -27,13 +77,18 @@ impl Guests {
             let runtime = Runtime::new(RuntimeConfig::default()).expect("the runtime starts");
             let prepare_version = |version: u32| {
                 let source = include_str!("guest.wat")
+                    .replace(
+                        "STATE_FUNCTIONS",
+                        &ExportForm::from_version(version).format_state_functions(),
+                    )
                     .replace("VERSION", &version.to_string())
                     .replace("HAS_RESERVE", &u8::from(has_reserve(version)).to_string());
                 runtime
                     .prepare_module(source.as_bytes(), &GuestLimits::default())
                     .expect("the guest is valid")
             };
-            Self { modules: (0..VERSION_COUNT).map(prepare_version).collect(), runtime }
+            let module_count = VERSION_COUNT * ExportForm::ALL.len() as u32;
+            Self { modules: (0..module_count).map(prepare_version).collect(), runtime }
         })
     }
 
@@ -81,7 +136,7 @@ pub type Output = Option<u64>;
 /// The state of one uninterrupted run.
 #[derive(Clone, Copy)]
 pub struct ReferenceState {
-    version: u32,
+    pub version: u32,
     pub hash: u64,
     earlier_hashes: [u64; 4],
     pub reserve: u64,

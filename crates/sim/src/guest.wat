@@ -1,4 +1,4 @@
-;; The simulation's guest. `guest.rs` replaces VERSION and HAS_RESERVE, and holds the native reference.
+;; The simulation's guest. `guest.rs` replaces the names in capitals, and holds the native reference.
 ;;
 ;; The state is a hash in a global and four earlier hashes 128 KiB apart from address 8192, so that a
 ;; restore that loses either a global or a snapshot chunk changes later outputs. Some versions also have a
@@ -36,14 +36,6 @@
     (if (i32.eq (local.get $behavior) (i32.const 3)) (then unreachable)))
 
   (func (export "query") (param i32) (call $emit_hash))
-  (func (export "export_state")
-    (call $emit_hash)
-    (i64.store (i32.const 4096) (global.get $reserve))
-    (if (i64.ne (global.get $reserve) (i64.const 0)) (then (call $emit (i32.const 4096) (i32.const 8)))))
 
   ;; The migration clears the earlier hashes, and fails for a quarter of all states.
-  (func (export "import_state") (param i32)
-    (call $read (i32.const 0))
-    (global.set $hash (i64.load (i32.const 0)))
-    (if (i32.const HAS_RESERVE) (then (global.set $reserve (i64.load (i32.const 8)))))
-    (if (i64.eqz (i64.and (global.get $hash) (i64.const 3))) (then unreachable))))
+STATE_FUNCTIONS)

@@ -78,6 +78,7 @@ pub fn run_variant(seed: u64, variant: Variant) -> Result<RunSummary, Violation>
     };
     profile.variant = variant;
     if variant == Variant::Releases {
+        profile.export_form = guest::ExportForm::ALL[(seed % 3) as usize];
         let count = profile.fault_kinds.len();
         profile.fault_kinds.resize(2 * count, faults::FaultKind::OperatorActions);
     }
@@ -155,6 +156,8 @@ fn summarize_run(
             world.config.archive.iter().map(|archive| archive.copy_objects().len() as u64).sum(),
         ),
         ("backup states restored", history.restored_backup_count),
+        ("declared losses", history.removal_counts.declared_count),
+        ("removed initial suffixes", history.removal_counts.suffix_count),
         ("divergences", history.divergence_counts.values().sum()),
         ("elections", world.monitor.count_elections() as u64),
         (

@@ -10,13 +10,13 @@ use tailfold_protocol::{
     message::Response,
     metadata::Change,
     pause::{Directive, DirectiveAction, Pause, PauseCause},
-    release::{Canary, ReleaseOptions, Releases},
+    release::{AllowedChanges, Canary, ReleaseOptions, Releases},
     shard::{ShardResponse, WorkloadInfo, WorkloadQuery},
 };
 
 use crate::{
     check::{Violation, ensure, fail},
-    guest::{Behavior, Guests, VERSION_COUNT, has_reserve},
+    guest::{Behavior, ExportForm, Guests, RESERVE_PATH, VERSION_COUNT, has_reserve},
     simulation::{MAX_STALL, Simulation},
     traffic::APP,
 };
@@ -43,6 +43,10 @@ fn build_options(on_trap: FaultAction, canary: Option<Canary>) -> ReleaseOptions
     }
 }
 
+fn parse_paths(path: Option<&str>) -> AllowedChanges {
+    AllowedChanges::parse(path).expect("the path is valid")
+}
+
 impl Simulation {
     /// Submits a few changes without waiting for their results.
     pub fn start_operator_actions(&mut self) {
@@ -58,6 +62,13 @@ impl Simulation {
         let key = keys[scheduler.random.random_range(0..keys.len())].clone();
         let key = scheduler.random.random_bool(0.5).then_some(key);
         let allows_state_change = scheduler.random.random_bool(0.2);
+        let form = self.profile.export_form;
+        let allowed_changes = match form {
+            ExportForm::Json => {
+                parse_paths(scheduler.draw_item(&[None, Some(RESERVE_PATH), Some("/other")]))
+            }
+            _ => AllowedChanges::default(),
+        };
         match scheduler.random.random_range(0..10) {
             0..2 => {
                 self.history.has_manual_pauses = true;
@@ -68,23 +79,19 @@ impl Simulation {
                 key,
                 DirectiveAction::SkipInput { expected_offset: None, expected_timer_index: None },
             ),
-            5 => Change::Rollback {
-                app: APP_NAME.into(),
-                allows_state_change,
-                allowed_changes: Default::default(),
-            },
-            6 => Change::Promote {
-                app: APP_NAME.into(),
-                allows_state_change,
-                allowed_changes: Default::default(),
-            },
+            5 => Change::Rollback { app: APP_NAME.into(), allows_state_change, allowed_changes },
+            6 => Change::Promote { app: APP_NAME.into(), allows_state_change, allowed_changes },
             _ => {
                 let canary = Canary { parts_per_million: 300_000, keys: key.into_iter().collect() };
                 let canary = scheduler.random.random_bool(0.5).then_some(canary);
                 let on_trap = scheduler.draw_item(&[FaultAction::Pause, FaultAction::Reject]);
                 build_deployment(
-                    scheduler.random.random_range(0..VERSION_COUNT),
-                    ReleaseOptions { allows_state_change, ..build_options(on_trap, canary) },
+                    form.get_first_version() + scheduler.random.random_range(0..VERSION_COUNT),
+                    ReleaseOptions {
+                        allows_state_change,
+                        allowed_changes,
+                        ..build_options(on_trap, canary)
+                    },
                 )
             }
         }
@@ -130,8 +137,17 @@ impl Simulation {
             }
             PauseCause::Restore | PauseCause::MessageLoop => false,
             PauseCause::StateChange { deployment, .. } => {
-                self.history.workloads[workload].state_change_offsets.push(pause.offset);
-                has_reserve(find_version(running))
+                self.history.workloads[workload]
+                    .state_change_offsets
+                    .push((pause.offset, deployment));
+                // The pause discards the migrations before it, one of which can have added a suffix.
+                let has_added_suffix = self.profile.export_form == ExportForm::Suffix
+                    && (info.boundaries.iter())
+                        .filter(|boundary| {
+                            boundary.verdict.is_none() && boundary.deployment < deployment
+                        })
+                        .any(|boundary| has_reserve(find_version(boundary.deployment)));
+                (has_reserve(find_version(running)) || has_added_suffix)
                     && !has_reserve(find_version(deployment))
                     && !deployments[deployment.0 as usize - 1].allows_state_change
             }
@@ -185,17 +201,19 @@ impl Simulation {
 
     /// Repeats the rollback or the deployment that paused the workload `key`, and allows the change.
     fn accept_state_change(&mut self, releases: Releases<'_>, key: &str) -> Change {
-        if releases.find_restricted_rollback(true, &Default::default()).is_some() {
-            return Change::Rollback {
-                app: APP_NAME.into(),
-                allows_state_change: true,
-                allowed_changes: Default::default(),
-            };
+        let declares_path = self.profile.export_form == ExportForm::Json;
+        let (allows_state_change, allowed_changes) =
+            (!declares_path, parse_paths(declares_path.then_some(RESERVE_PATH)));
+        if releases.find_restricted_rollback(allows_state_change, &allowed_changes).is_some() {
+            return Change::Rollback { app: APP_NAME.into(), allows_state_change, allowed_changes };
         }
         let version = Guests::get_shared().find_version(releases.select_target(key).module_hash);
         let canary = Canary { parts_per_million: 0, keys: [key.to_owned()].into() };
         let canary = self.world.scheduler.random.random_bool(0.5).then_some(canary);
         let options = build_options(FaultAction::Reject, canary);
-        build_deployment(version, ReleaseOptions { allows_state_change: true, ..options })
+        build_deployment(
+            version,
+            ReleaseOptions { allows_state_change, allowed_changes, ..options },
+        )
     }
 }

@@ -49,6 +49,7 @@ pub struct Profile {
     /// How often the run repeats its three phases.
     pub round_count: u32,
     pub variant: crate::Variant,
+    pub export_form: crate::guest::ExportForm,
 }
 
 impl Profile {
@@ -83,6 +84,7 @@ impl Profile {
             is_targeted: false,
             round_count: 1,
             variant: Default::default(),
+            export_form: Default::default(),
         }
     }
 

@@ -62,6 +62,9 @@ fn loses_no_value_through_releases_under_random_faults() {
     let summaries = run_seeds(0..60, Variant::Releases);
     let pause_counts = summaries.iter().filter_map(|run| run.counts.get("pause by state_change"));
     assert!(pause_counts.sum::<u64>() >= 10);
+    for name in ["declared losses", "removed initial suffixes"] {
+        assert!(summaries.iter().any(|run| run.counts[name] > 0), "no run has {name}");
+    }
 }
 
 #[test]

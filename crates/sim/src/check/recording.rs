@@ -56,8 +56,18 @@ pub struct WorkloadRecording {
     /// For each `Trimmed` refusal of inputs: the first retained offset and the horizon start.
     pub trims: Vec<(InputOffset, Timestamp)>,
     pub tails: Tails,
-    /// The offsets at which the workload paused for a state change, since its last verification.
-    pub state_change_offsets: Vec<InputOffset>,
+    /// The offsets at which the workload paused for a state change since its last verification, each
+    /// with the deployment that it did not enter.
+    pub state_change_offsets: Vec<(InputOffset, tailfold_protocol::DeploymentId)>,
+}
+
+/// Migrations that removed the reserve without `allows_state_change`.
+#[derive(Clone, Copy, Default)]
+pub struct RemovalCounts {
+    /// Those of a value other than 0.
+    pub declared_count: u64,
+    /// Those of the bytes of a 0.
+    pub suffix_count: u64,
 }
 
 pub struct Recording {
@@ -67,6 +77,7 @@ pub struct Recording {
     pub restored_snapshot_count: u64,
     pub restored_backup_count: u64,
     pub has_manual_pauses: bool,
+    pub removal_counts: RemovalCounts,
     /// The pauses that lasted until a verification, by cause.
     pub pause_counts: BTreeMap<&'static str, u64>,
     pub divergence_counts: BTreeMap<tailfold_protocol::GroupId, u64>,
@@ -84,6 +95,7 @@ impl Recording {
             restored_snapshot_count: 0,
             restored_backup_count: 0,
             has_manual_pauses: false,
+            removal_counts: RemovalCounts::default(),
             pause_counts: BTreeMap::new(),
             divergence_counts: Default::default(),
             max_time_lag: MAX_TIME_LAG,

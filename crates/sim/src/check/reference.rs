@@ -7,12 +7,13 @@ use tailfold_protocol::{
     shard::WorkloadInfo,
 };
 
-use super::{Recording, Violation, ensure, fail};
-use crate::guest::{Behavior, Guests, ReferenceState};
+use super::{Recording, Violation, ensure, fail, recording::RemovalCounts};
+use crate::guest::{Behavior, ExportForm, Guests, ReferenceState, has_reserve, is_removal_refused};
 
 pub struct ReferenceRun {
     /// The state after each number of inputs.
     pub states: Vec<ReferenceState>,
+    pub removal_counts: RemovalCounts,
 }
 
 impl ReferenceRun {
@@ -30,6 +31,7 @@ impl ReferenceRun {
         let mut state = ReferenceState::new(get_version(info.initial_deployment));
         let (mut states, mut outputs, mut timestamps) = (vec![state], Vec::new(), Vec::new());
         let (mut governing, mut running) = (info.initial_deployment, info.initial_deployment);
+        let mut removal_counts = RemovalCounts::default();
         for offset in (0..info.input_tail.0).map(InputOffset) {
             let Some(&(id, timestamp)) = observed.inputs.get(&offset) else {
                 fail!(
@@ -40,15 +42,21 @@ impl ReferenceRun {
             for boundary in
                 info.boundaries.iter().filter(|boundary| boundary.input_offset == offset)
             {
-                let reserve = state.reserve;
+                let ReferenceState { version, reserve, .. } = state;
                 let expected = Some(state.migrate_to(get_version(boundary.deployment)));
                 let target = &deployments[boundary.deployment.0 as usize - 1];
-                let may_lose = target.allows_state_change || !target.has_v3_rules();
-                ensure!(
-                    state.reserve == reserve || may_lose,
-                    Outputs,
-                    "workload {workload} lost reserve={reserve} at {boundary:?}"
-                );
+                if has_reserve(version) && !has_reserve(state.version) {
+                    ensure!(
+                        !is_removal_refused(version, reserve, target),
+                        Outputs,
+                        "workload {workload} lost reserve={reserve} at {boundary:?}"
+                    );
+                    if !target.allows_state_change {
+                        let has_suffix = ExportForm::from_version(version) == ExportForm::Suffix;
+                        removal_counts.declared_count += u64::from(reserve != 0);
+                        removal_counts.suffix_count += u64::from(has_suffix);
+                    }
+                }
                 let actual =
                     boundary.verdict.as_ref().map(|verdict| *verdict == MigrationVerdict::Migrated);
                 ensure!(
@@ -91,11 +99,12 @@ impl ReferenceRun {
             Timestamps,
             "the timestamps of workload {workload} decrease: {timestamps:?}"
         );
-        for offset in &observed.state_change_offsets {
+        for (offset, target) in &observed.state_change_offsets {
+            let (state, target) = (states[offset.0 as usize], &deployments[target.0 as usize - 1]);
             ensure!(
-                states[offset.0 as usize].reserve != 0,
+                is_removal_refused(state.version, state.reserve, target),
                 Liveness,
-                "workload {workload} paused at offset {offset} for a field with its initial value"
+                "workload {workload} paused at offset {offset} for a removal that {target:?} permits"
             );
         }
         let actual_tail = info.position.output_tail;
@@ -131,7 +140,7 @@ impl ReferenceRun {
                 "workload {workload} was trimmed to {first_retained} with its horizon at {limit}"
             );
         }
-        Ok(Self { states })
+        Ok(Self { states, removal_counts })
     }
 }
 

@@ -122,6 +122,10 @@ impl Simulation {
         for workload in 0..self.profile.workload_count {
             let audit = self.verify_logs(workload)?;
             self.history.workloads[workload].state_change_offsets.clear();
+            let (totals, counts) =
+                (&mut self.history.removal_counts, audit.reference.removal_counts);
+            totals.declared_count += counts.declared_count;
+            totals.suffix_count += counts.suffix_count;
             // The horizon can pass the chosen offset during an attempt.
             let has_replayed =
                 (0..10).map(|_| self.replay_past_state(&audit)).find(|result| *result != Ok(false));
