@@ -46,7 +46,7 @@ pub struct Authority {
 impl Authority {
     /// Creates an authority. `cluster_id` must be a DNS label in lower case.
     pub fn generate(cluster_id: &str, generation: u32) -> Result<Self, TransportError> {
-        let key = KeyPair::generate()?;
+        let key = generate_key()?;
         let certificate =
             build_authority_parameters(cluster_id, generation, false).self_signed(&key)?;
         Ok(Self {
@@ -67,7 +67,7 @@ impl Authority {
 
     /// Creates an authority that can sign only the certificates of joined agents.
     pub fn generate_intermediate(&self) -> Result<Self, TransportError> {
-        let key = KeyPair::generate()?;
+        let key = generate_key()?;
         let parameters = build_authority_parameters(&self.cluster_id, self.generation, true);
         Ok(Self {
             certificate_pem: parameters.signed_by(&key, &self.create_issuer()?)?.pem(),
@@ -110,12 +110,18 @@ impl Authority {
         parameters.key_usages = vec![KeyUsagePurpose::DigitalSignature];
         parameters.extended_key_usages =
             vec![ExtendedKeyUsagePurpose::ServerAuth, ExtendedKeyUsagePurpose::ClientAuth];
-        let key = KeyPair::generate()?;
+        let key = generate_key()?;
         let certificate = parameters.signed_by(&key, &self.create_issuer()?)?.pem();
         let intermediate = if self.is_intermediate { &self.certificate_pem } else { "" };
         let identity = certificate + intermediate + &key.serialize_pem();
         files::replace_file(&directory.join(IDENTITY_FILE), &identity)
     }
+}
+
+/// P-256 is as strong as the connections' AES-128. A handshake runs on the event loop, and its
+/// signatures take several times as long with P-384.
+fn generate_key() -> Result<KeyPair, rcgen::Error> {
+    KeyPair::generate_for(&rcgen::PKCS_ECDSA_P256_SHA256)
 }
 
 fn build_parameters(common_name: &str) -> CertificateParams {
