@@ -61,6 +61,12 @@ impl AgentTable {
         self.links.iter().position(predicate).map(|index| index as LinkIndex)
     }
 
+    /// Shortens `links`, over which each poll passes. No route may have a feed of a link that is
+    /// down, as at the end of a full sweep.
+    pub fn remove_unused_links(&mut self) {
+        while self.links.pop_if(|link| is_link_unused(link)).is_some() {}
+    }
+
     pub fn has_responsive_agent(&self) -> bool {
         self.links.iter().any(|link| link.status.is_responsive())
     }
@@ -171,6 +177,10 @@ impl AgentTable {
     pub fn enumerate_links(&self) -> impl Iterator<Item = (LinkIndex, &Link)> {
         (0..).zip(&self.links)
     }
+}
+
+pub(crate) fn is_link_unused(link: &Link) -> bool {
+    !link.is_home && !link.is_connected() && link.status == Status::Down
 }
 
 fn derive_status(link: &Link, now: MonotonicTime) -> Status {

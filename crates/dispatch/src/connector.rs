@@ -10,7 +10,7 @@ use tailfold_service::Context;
 
 use crate::{
     affinity::select_home_agents,
-    agent_table::{AgentTable, LinkIndex},
+    agent_table::{AgentTable, LinkIndex, is_link_unused},
     health::Status,
     link::Link,
 };
@@ -201,9 +201,7 @@ fn find_or_add_link(agent_table: &mut AgentTable, node: NodeId) -> LinkIndex {
     if let Some(index) = agent_table.find_link(|link| link.node == node) {
         return index;
     }
-    let is_unused =
-        |link: &Link| !link.is_home && !link.is_connected() && link.status == Status::Down;
-    let Some(index) = agent_table.find_link(is_unused) else {
+    let Some(index) = agent_table.find_link(is_link_unused) else {
         agent_table.links.push(Link::new(node));
         return (agent_table.links.len() - 1) as LinkIndex;
     };

@@ -147,8 +147,9 @@ pub struct Dispatcher {
     proposed_agents: Vec<NodeId>,
     /// Whether the planner's tables have changed since then.
     has_unproposed_tables: bool,
-    /// Whether a report has asked for a plan.
-    is_plan_due: bool,
+    /// When the plan that a report has asked for is due.
+    requested_plan_at: Option<MonotonicTime>,
+    planned_at: MonotonicTime,
     next_tick_at: MonotonicTime,
     /// No agent can need attention before this time, unless a message resets it.
     next_check_at: MonotonicTime,
@@ -191,7 +192,8 @@ impl Dispatcher {
 
             proposed_agents: state.placement.agents.clone(),
             has_unproposed_tables: false,
-            is_plan_due: false,
+            requested_plan_at: None,
+            planned_at: MonotonicTime(0),
             next_tick_at: now,
             next_check_at: now,
             outage_since: None,
@@ -285,7 +287,7 @@ impl Dispatcher {
         if report.load.is_some_and(|load| planner.record_load(now, agent, load))
             | report.usage.as_ref().is_some_and(|usage| planner.record_usage(agent, usage))
         {
-            (self.is_plan_due, self.next_check_at) = (true, self.next_check_at.min(now));
+            self.request_plan(now);
         }
         let get_input_tail = |workload| self.router.get_input_tail(shard.state, workload);
         shard.proposals.push_steps(agent, report.steps, &get_input_tail);

@@ -14,6 +14,8 @@ use crate::{
 
 /// The interval of the check whether a leaving agent has handed over all its workloads.
 const HANDOVER_CHECK_INTERVAL: Duration = Duration::from_millis(20);
+/// A plan visits every bucket, and in an overload each report of each agent asks for one.
+const MIN_PLAN_INTERVAL: Duration = Duration::from_millis(20);
 
 impl Dispatcher {
     /// Detects failures, moves workloads, dials agents and schedules the next check.
@@ -24,14 +26,16 @@ impl Dispatcher {
         self.detector.detect_silent_agents(context, &mut self.router.agent_table);
         if is_tick {
             detect_slow_agents(context, &mut self.router.agent_table);
+            self.sweeper.refill_hedge_budget(&self.router);
         }
         self.router.set_time(now);
         let is_changed = self.router.agent_table.update_statuses(now);
         if is_changed {
             self.detector.record_takeover(now);
         }
-        let has_moves = (std::mem::take(&mut self.is_plan_due) || is_tick || is_changed)
-            && self.plan_placement(context, state);
+        let is_plan_due = self.requested_plan_at.is_some_and(|time| time <= now);
+        let has_moves =
+            (is_plan_due || is_tick || is_changed) && self.plan_placement(context, state);
         let has_waiting_inputs = state.count_runnable_inputs() > 0;
         let needs_agent = has_waiting_inputs || now < self.query_waits_until;
         let is_handover =
@@ -45,6 +49,7 @@ impl Dispatcher {
         if let Some(feed_counts) =
             self.sweeper.sweep_slice(now, state, &mut self.router, is_throttled)
         {
+            self.router.agent_table.remove_unused_links();
             self.dismiss_agents(context, &feed_counts);
             // A link must be down before it is dialed again.
             if self.router.agent_table.update_statuses(now) {
@@ -88,8 +93,13 @@ impl Dispatcher {
         self.outage_since = is_outage.then(|| self.outage_since.unwrap_or(now));
         let failure_deadline = self.detector.get_deadline(now, agent_table);
         let handover_deadline = is_handover.then(|| now + HANDOVER_CHECK_INTERVAL);
-        let deadlines =
-            [dial_deadline, failure_deadline, handover_deadline, self.sweeper.get_deadline()];
+        let deadlines = [
+            dial_deadline,
+            failure_deadline,
+            handover_deadline,
+            self.sweeper.get_deadline(),
+            self.requested_plan_at,
+        ];
         self.next_check_at = deadlines.into_iter().flatten().fold(self.next_tick_at, Ord::min);
     }
 
@@ -108,9 +118,16 @@ impl Dispatcher {
         }
     }
 
+    /// Schedules a plan for a report that needs one.
+    pub(crate) fn request_plan(&mut self, now: MonotonicTime) {
+        let time = now.max(self.planned_at + MIN_PLAN_INTERVAL);
+        (self.requested_plan_at, self.next_check_at) = (Some(time), self.next_check_at.min(time));
+    }
+
     /// Returns whether a workload has a new owner.
     fn plan_placement(&mut self, context: &mut Context<'_>, state: &ShardState) -> bool {
         let (now, agent_table) = (context.now.monotonic, &mut self.router.agent_table);
+        (self.planned_at, self.requested_plan_at) = (now, None);
         let AgentTable { planner, legacy_placement, links, .. } = agent_table;
         let ends_legacy = state.active_version >= FormatVersion::V5
             && legacy_placement.convert_to_tables(now, planner);

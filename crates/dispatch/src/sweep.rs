@@ -15,7 +15,7 @@ const SLICE_INTERVAL: Duration = Duration::from_millis(1);
 /// A workload gets a second owner when its inputs have waited for this long. It gets a third after
 /// as long again, which other agents replace at doubling intervals.
 const STALL_TICK_COUNT: u32 = 8;
-const MAX_STALL_HEDGES_PER_SWEEP: u32 = 16;
+const MAX_STALL_HEDGES_PER_TICK: u32 = 16;
 /// A workload without progress for this long leaves an agent without a handover.
 const IDLE_TICK_COUNT: u32 = 8;
 
@@ -40,10 +40,14 @@ pub(crate) struct Sweeper {
 }
 
 impl Sweeper {
+    /// Follows the time and not the sweeps, because an overload makes those frequent.
+    pub fn refill_hedge_budget(&mut self, router: &Router) {
+        let can_hedge = router.agent_table.config.takeover_policy.is_hedging();
+        self.hedge_budget = if can_hedge { MAX_STALL_HEDGES_PER_TICK } else { 0 };
+    }
+
     /// Starts a sweep of the watched routes.
     pub fn start_sweep(&mut self, now: MonotonicTime, router: &Router) {
-        let can_hedge = router.agent_table.config.takeover_policy.is_hedging();
-        self.hedge_budget = if can_hedge { MAX_STALL_HEDGES_PER_SWEEP } else { 0 };
         (self.watched_count, self.next_slice_at) = (router.watched.len(), now);
     }
 
@@ -162,6 +166,7 @@ impl Sweeper {
             })
         {
             self.hedge_budget -= 1;
+            metrics::counter!("tailfold_takeovers_total", "reason" => "stall").increment(1);
             route.third_owner_count = third_owner_count + u8::from(route.is_stalled);
             route.progress_tick = *tick;
             if !route.is_stalled {
