@@ -5,6 +5,7 @@
 //! and [`run_node`] drives it with real sockets.
 
 mod application_table;
+mod charge;
 mod config;
 mod delta_queue;
 mod fetcher;

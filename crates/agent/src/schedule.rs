@@ -5,7 +5,10 @@ use std::{sync::Arc, time::Duration};
 
 use tailfold_protocol::{DeploymentId, InputOffset};
 
-use crate::AgentConfig;
+use crate::{
+    AgentConfig,
+    charge::{Charge, ChargeTotal},
+};
 
 /// The cost of replicating and storing a snapshot, whatever its size.
 const SNAPSHOT_OVERHEAD_NS: u64 = 50_000;
@@ -23,6 +26,10 @@ const INPUT_READ_NS: u64 = 500;
 const CPU_TIME_DIVISOR: u64 = 2;
 /// A takeover avoids more replay than this where that takes an exception from the schedule.
 pub const LONG_REPLAY_NS: u64 = 2_000_000_000;
+/// The due snapshots of an agent wait for the bulk budget while they save at most this much replay.
+const MAX_DEBT_NS: u64 = 2 * LONG_REPLAY_NS;
+/// The time to read, transfer and apply one byte of a delta.
+const DELTA_RESTORE_NS_PER_BYTE: u64 = 20;
 /// The replay that one byte of a delta must save. Every replica writes the byte several times, and
 /// the chain's next snapshot adds as many again.
 const DELTA_BYTE_PRICE_NS: u64 = 4000;
@@ -36,15 +43,25 @@ const MIN_DELTA_SAVING_NS: u64 = 100;
 /// Tracking costs a few microseconds for each transaction, so cheaper ones have no deltas.
 const MIN_TRACKED_FOLD_NS: u64 = 25_000;
 
-/// The [`LONG_REPLAY_NS`] that an agent's owners divide equally while they are among timers or defer
-/// a snapshot for its size, because a takeover repeats the work of all of them. Each holds a reference.
+/// Bounds the replay of an agent's workloads together, because a takeover repeats all of it.
 #[derive(Clone, Default)]
-pub struct ReplayBudget(Arc<()>);
+pub struct ReplayBudget {
+    /// Each owner that is among timers, or defers a snapshot for its size, holds a reference. They divide
+    /// [`LONG_REPLAY_NS`] equally.
+    owners: Arc<()>,
+    /// The replay that the snapshots would save which are due and not yet uploaded.
+    debt_ns: ChargeTotal,
+}
 
 impl ReplayBudget {
     /// The host's own reference takes no share.
     fn compute_share_ns(&self) -> u64 {
-        LONG_REPLAY_NS / (Arc::strong_count(&self.0) as u64 - 1)
+        LONG_REPLAY_NS / (Arc::strong_count(&self.owners) as u64 - 1)
+    }
+
+    /// Returns whether uploads are urgent, so that they no longer wait for the bulk budget.
+    pub fn is_debt_excessive(&self) -> bool {
+        self.debt_ns.get_amount() > MAX_DEBT_NS
     }
 }
 
@@ -81,6 +98,10 @@ pub struct SnapshotSchedule {
     priced_threshold_ns: u64,
     next_estimate_ns: u64,
     budget: Option<ReplayBudget>,
+    /// The replay between the last snapshot and `snapshot_offset` that no delta covers.
+    gap_ns: u64,
+    /// Present while a due snapshot waits for its capture.
+    debt: Option<Charge>,
     /// The last deployment under which changes were tracked.
     tracked_deployment: Option<DeploymentId>,
 }
@@ -94,6 +115,31 @@ impl SnapshotSchedule {
     pub fn restart_interval(&mut self, snapshot_offset: InputOffset) {
         let (budget, tracked_deployment) = (self.budget.take(), self.tracked_deployment);
         *self = Self { budget, tracked_deployment, ..Self::new(snapshot_offset) };
+    }
+
+    /// Starts the interval of deltas at `offset`, whose snapshot is due and must wait. A restore folds
+    /// the inputs before `offset`, and applies the deltas from there.
+    pub fn restart_after_gap(&mut self, offset: InputOffset, state_bytes: usize) {
+        let gap_ns = self.estimate_debt_ns(state_bytes);
+        self.restart_interval(offset);
+        self.gap_ns = gap_ns;
+    }
+
+    /// Returns how much longer a restore of a state of `state_bytes` takes than with a new snapshot and
+    /// a full chain of deltas.
+    fn estimate_debt_ns(&self, state_bytes: usize) -> u64 {
+        let excess_bytes = self.delta_bytes.saturating_sub(state_bytes as u64);
+        self.gap_ns + self.replay_ns - self.delta_replay_ns
+            + excess_bytes * DELTA_RESTORE_NS_PER_BYTE
+    }
+
+    /// Adds the due snapshot to the agent's debt, or updates its part.
+    pub fn update_debt(&mut self, budget: &ReplayBudget, state_bytes: usize) {
+        self.debt = Some(budget.debt_ns.add_charge(self.estimate_debt_ns(state_bytes)));
+    }
+
+    pub fn take_debt(&mut self) -> Option<Charge> {
+        self.debt.take()
     }
 
     pub fn record_tracking(&mut self, deployment: DeploymentId) {

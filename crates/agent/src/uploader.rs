@@ -1,4 +1,7 @@
 //! Sends snapshots to a shard at a rate that leaves room for its inputs and steps.
+//!
+//! A large snapshot waits for grants from the leader's bulk budget, and only a few are captured ahead of
+//! those. Both limits end while uploads are *urgent*, because a takeover would repeat too much work.
 
 use std::{
     collections::{BTreeMap, VecDeque},
@@ -6,11 +9,17 @@ use std::{
 };
 
 use tailfold_protocol::{
-    AppId, MonotonicTime, WorkloadIndex, agent::AgentMessage, machine::Network, step::SnapshotPart,
+    AppId, MonotonicTime, WorkloadIndex,
+    agent::{AgentMessage, UPLOAD_GRANT_BYTES},
+    machine::Network,
+    step::SnapshotPart,
 };
 use tailfold_runtime::EncodedSnapshot;
 
-use crate::port::Port;
+use crate::{
+    charge::{Charge, ChargeTotal},
+    port::Port,
+};
 
 /// A larger snapshot uses the bulk connection.
 const MAX_SMALL_SNAPSHOT_BYTES: usize = 64 << 10;
@@ -19,9 +28,10 @@ const WINDOW_BYTES: usize = 512 << 10;
 const BULK_BYTES_PER_MICROSECOND: usize = 64;
 /// The typical time from the send of a manifest to its commit.
 const COMMIT_DURATION: Duration = Duration::from_millis(10);
-/// No further snapshot of a class begins while that many of its bytes are queued.
+/// No further snapshot of a class begins while that many of its bytes are captured or queued.
 const MAX_QUEUED_SMALL_BYTES: usize = 4 << 20;
-const MAX_QUEUED_LARGE_BYTES: usize = 32 << 20;
+const MAX_QUEUED_LARGE_BYTES: usize = 2 << 20;
+const MAX_QUEUED_URGENT_BYTES: usize = 32 << 20;
 
 /// Returns how long a snapshot of `size_bytes` takes to commit if no other is queued.
 pub fn estimate_upload_duration(size_bytes: usize) -> Duration {
@@ -33,6 +43,8 @@ struct Upload {
     snapshot: EncodedSnapshot,
     size_bytes: usize,
     sent_chunk_count: usize,
+    /// The replay that the snapshot saves, as a part of the agent's debt.
+    _debt: Charge,
 }
 
 #[derive(Default)]
@@ -42,6 +54,10 @@ struct UploadQueue {
 }
 
 impl UploadQueue {
+    fn has_next_chunk(&self) -> bool {
+        self.uploads.front().is_some_and(|next| next.sent_chunk_count < next.snapshot.chunks.len())
+    }
+
     /// Returns the next message, and the size of its chunk.
     fn take_part(&mut self) -> Option<(AgentMessage, usize)> {
         let upload = self.uploads.front_mut()?;
@@ -62,6 +78,12 @@ impl UploadQueue {
 struct ApplicationUploads {
     small: UploadQueue,
     large: UploadQueue,
+    /// The estimated size of the large snapshots that are being captured or encoded.
+    captured_bytes: ChargeTotal,
+    /// What the leader has granted, less what was sent. A whole chunk is sent while it is positive.
+    granted_bytes: i64,
+    /// The size of the request that waits for its grant, or 0.
+    requested_bytes: u32,
     unstored_bytes: usize,
     next_bulk_send_at: MonotonicTime,
     /// The time of the last stored chunk, or of the send that ended an idle period.
@@ -69,17 +91,13 @@ struct ApplicationUploads {
 }
 
 impl ApplicationUploads {
-    fn has_capacity(&self, is_small: bool) -> bool {
-        self.small.size_bytes < MAX_QUEUED_SMALL_BYTES
-            && (is_small || self.large.size_bytes < MAX_QUEUED_LARGE_BYTES)
-    }
-
-    fn push_snapshot(&mut self, workload: WorkloadIndex, snapshot: EncodedSnapshot) {
+    fn push_snapshot(&mut self, workload: WorkloadIndex, snapshot: EncodedSnapshot, debt: Charge) {
         let size_bytes = snapshot.chunks.iter().map(|chunk| chunk.len()).sum();
         let queue =
             if size_bytes <= MAX_SMALL_SNAPSHOT_BYTES { &mut self.small } else { &mut self.large };
         queue.size_bytes += size_bytes;
-        queue.uploads.push_back(Upload { workload, snapshot, size_bytes, sent_chunk_count: 0 });
+        let upload = Upload { workload, snapshot, size_bytes, sent_chunk_count: 0, _debt: debt };
+        queue.uploads.push_back(upload);
     }
 
     /// Returns whether sent chunks have waited for so long that they are probably lost.
@@ -89,7 +107,7 @@ impl ApplicationUploads {
 
     /// Starts the unfinished uploads again, after chunks may have been lost.
     fn restart_uploads(&mut self) {
-        self.unstored_bytes = 0;
+        (self.unstored_bytes, self.requested_bytes) = (0, 0);
         for upload in [&mut self.small, &mut self.large]
             .into_iter()
             .filter_map(|queue| queue.uploads.front_mut())
@@ -104,6 +122,7 @@ impl ApplicationUploads {
         now: MonotonicTime,
         port: &mut Port,
         network: &mut dyn Network,
+        needs_grants: bool,
     ) -> Option<MonotonicTime> {
         if self.unstored_bytes == 0 {
             self.progress_at = now;
@@ -112,12 +131,16 @@ impl ApplicationUploads {
             let (connection, (message, size_bytes)) = match self.small.take_part() {
                 Some(part) => (port.main, part),
                 None if self.large.uploads.is_empty() => return None,
+                None if needs_grants && self.granted_bytes <= 0 && self.large.has_next_chunk() => {
+                    return None;
+                }
                 None if now < self.next_bulk_send_at => return Some(self.next_bulk_send_at),
                 None => {
                     let (connection, part) =
                         (port.open_bulk(now, network)?, self.large.take_part()?);
                     let delay_us = part.1 / BULK_BYTES_PER_MICROSECOND;
                     self.next_bulk_send_at = now + Duration::from_micros(delay_us as u64);
+                    self.granted_bytes -= if needs_grants { part.1 as i64 } else { 0 };
                     (connection, part)
                 }
             };
@@ -127,8 +150,20 @@ impl ApplicationUploads {
         None
     }
 
+    /// Returns the size to request, if the next chunk needs a grant that has not been requested.
+    fn take_request(&mut self) -> Option<u32> {
+        if self.requested_bytes > 0 || self.granted_bytes > 0 || !self.large.has_next_chunk() {
+            return None;
+        }
+        self.requested_bytes = self.large.size_bytes.min(UPLOAD_GRANT_BYTES as usize) as u32;
+        Some(self.requested_bytes)
+    }
+
     fn is_idle(&self) -> bool {
-        self.unstored_bytes == 0 && self.small.uploads.is_empty() && self.large.uploads.is_empty()
+        self.unstored_bytes == 0
+            && self.small.uploads.is_empty()
+            && self.large.uploads.is_empty()
+            && self.captured_bytes.get_amount() == 0
     }
 }
 
@@ -137,8 +172,14 @@ impl ApplicationUploads {
 pub struct Uploader(BTreeMap<AppId, ApplicationUploads>);
 
 impl Uploader {
-    pub fn has_capacity(&self, app: AppId, is_small: bool) -> bool {
-        self.0.get(&app).is_none_or(|uploads| uploads.has_capacity(is_small))
+    /// Admits the capture of a snapshot of about `size_bytes`. Hold the result until its upload begins.
+    pub fn admit_capture(&mut self, app: AppId, size_bytes: usize, is_urgent: bool) -> Option<Charge> {
+        let uploads = self.0.entry(app).or_default();
+        let is_small = size_bytes <= MAX_SMALL_SNAPSHOT_BYTES;
+        let large_bytes = uploads.large.size_bytes + uploads.captured_bytes.get_amount() as usize;
+        let limit_bytes = if is_urgent { MAX_QUEUED_URGENT_BYTES } else { MAX_QUEUED_LARGE_BYTES };
+        (uploads.small.size_bytes < MAX_QUEUED_SMALL_BYTES && (is_small || large_bytes < limit_bytes))
+            .then(|| uploads.captured_bytes.add_charge(if is_small { 0 } else { size_bytes as u64 }))
     }
 
     pub fn has_upload(&self, app: AppId, workload: WorkloadIndex) -> bool {
@@ -151,8 +192,15 @@ impl Uploader {
         app: AppId,
         workload: WorkloadIndex,
         snapshot: EncodedSnapshot,
+        debt: Charge,
     ) {
-        self.0.entry(app).or_default().push_snapshot(workload, snapshot);
+        self.0.entry(app).or_default().push_snapshot(workload, snapshot, debt);
+    }
+
+    pub fn record_grant(&mut self, app: AppId) {
+        if let Some(uploads) = self.0.get_mut(&app) {
+            uploads.granted_bytes += i64::from(std::mem::take(&mut uploads.requested_bytes));
+        }
     }
 
     pub fn record_stored_chunk(&mut self, now: MonotonicTime, app: AppId, size_bytes: usize) {
@@ -176,9 +224,19 @@ impl Uploader {
         now: MonotonicTime,
         port: &mut Port,
         network: &mut dyn Network,
+        is_urgent: bool,
     ) -> Option<MonotonicTime> {
         self.0.retain(|_, uploads| !uploads.is_idle());
-        self.0.values_mut().filter_map(|uploads| uploads.send_parts(now, port, network)).min()
+        // A leader grants uploads from the format version on in which it stores deltas.
+        let needs_grants = port.are_deltas_enabled && !is_urgent;
+        let send_parts = |(&app, uploads): (&AppId, &mut ApplicationUploads)| {
+            let deadline = uploads.send_parts(now, port, network, needs_grants);
+            if needs_grants && let Some(size_bytes) = uploads.take_request() {
+                port.send_message(network, port.main, AgentMessage::UploadRequest { app, size_bytes });
+            }
+            deadline
+        };
+        self.0.iter_mut().filter_map(send_parts).min()
     }
 
     pub fn is_idle(&self) -> bool {

@@ -25,6 +25,7 @@ mod router;
 mod slowness;
 mod supervision;
 mod sweep;
+mod upload_grants;
 mod workload_map;
 
 use std::{collections::BTreeMap, time::Duration};
@@ -51,6 +52,7 @@ use tailfold_protocol::{
     step::{SnapshotPart, Step, StepVerdict},
     throttle::{Throttle, ThrottleLog},
     time::select_earliest,
+    version::FormatVersion,
 };
 use tailfold_storage::GroupStore;
 
@@ -66,6 +68,7 @@ use self::{
     restore_reads::{RestoreReader, RestoreRequest},
     router::Router,
     sweep::Sweeper,
+    upload_grants::UploadGrants,
 };
 
 /// An agent that sends more than this ahead of consensus is disconnected, and sends it again.
@@ -142,6 +145,7 @@ pub struct Dispatcher {
     delta_announcer: DeltaAnnouncer,
     /// Of the latest deployment of each application that this leader has announced.
     preparations: BTreeMap<AppId, Preparation>,
+    upload_grants: UploadGrants,
 
     /// The lease holders in the last proposed placement.
     proposed_agents: Vec<NodeId>,
@@ -189,6 +193,7 @@ impl Dispatcher {
             restore_reader: RestoreReader::default(),
             delta_announcer: DeltaAnnouncer::default(),
             preparations: BTreeMap::new(),
+            upload_grants: UploadGrants::default(),
 
             proposed_agents: state.placement.agents.clone(),
             has_unproposed_tables: false,
@@ -256,8 +261,18 @@ impl Dispatcher {
             {
                 tracing::warn!(%agent, size_bytes = chunk.len(), "ignoring an oversized chunk");
             }
+            AgentMessage::Upload { part: SnapshotPart::Point(_), .. }
+                if shard.state.active_version < FormatVersion::V5 =>
+            {
+                tracing::warn!(%agent, "ignoring a snapshot point before format version 5");
+            }
             AgentMessage::Upload { workload, part } => {
                 shard.proposals.push_snapshot_part(agent, workload, part);
+            }
+            AgentMessage::UploadRequest { app, size_bytes } => {
+                if (app.0 as usize) < shard.state.deployments.len() {
+                    self.upload_grants.push_request(connection, app, size_bytes);
+                }
             }
             _ => tracing::warn!(%agent, "ignoring a message that only a leader sends"),
         }
@@ -347,6 +362,7 @@ impl Dispatcher {
     }
 
     pub fn handle_disconnection(&mut self, context: &mut Context<'_>, connection: ConnectionId) {
+        self.upload_grants.handle_disconnection(connection);
         let Some(index) = self.find_link(connection) else { return };
         let agent_table = &mut self.router.agent_table;
         if agent_table.get_link(index).health.has_lease {
@@ -371,6 +387,7 @@ impl Dispatcher {
         let state = shard.state;
         self.committed_time = state.time;
         self.restore_reader.collect_reads(context, state, shard.store);
+        let grant_deadline = self.upload_grants.send_grants(context, shard.store);
         let is_new_map = self.connector.apply_cluster_map(context, &mut self.router.agent_table);
         let deployment_count = state.deployments.iter().map(Vec::len).sum();
         let is_deployed =
@@ -379,7 +396,7 @@ impl Dispatcher {
             self.check_agents(context, shard);
         }
         let flush_deadline = self.flush_links(context);
-        select_earliest(flush_deadline, Some(self.next_check_at))
+        select_earliest(select_earliest(flush_deadline, grant_deadline), Some(self.next_check_at))
     }
 
     /// Sends the outboxes that are due, and returns the time of the next one.

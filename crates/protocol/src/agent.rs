@@ -33,6 +33,8 @@ use crate::{
 
 /// The longest time between two reports of an agent to a leader.
 pub const LEASE_RENEWAL_INTERVAL: std::time::Duration = std::time::Duration::from_millis(500);
+/// The largest [`AgentMessage::UploadRequest`].
+pub const UPLOAD_GRANT_BYTES: u32 = 256 << 10;
 
 /// A message about one shard, in either direction.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -76,6 +78,11 @@ pub enum AgentMessage {
     DeltasEnabled,
     /// From the leader: a deployment that it installs once its agents have sent [`Notice::ModuleLoaded`].
     UpcomingDeployment { app: AppId, deployment: Box<Deployment> },
+    /// From the agent, after [`Self::DeltasEnabled`]: asks to upload `size_bytes` of large snapshots, up
+    /// to [`UPLOAD_GRANT_BYTES`]. An application has one request at a time.
+    UploadRequest { app: AppId, size_bytes: u32 },
+    /// From the leader, on the connection of the request, once its node's bulk budget permits.
+    UploadGrant { app: AppId },
 }
 
 /// One event that a leader pushes to an agent.

@@ -266,4 +266,7 @@ pub struct SnapshotRecord {
 pub enum SnapshotPart {
     Chunk(bytes::Bytes),
     Manifest(SnapshotManifest),
+    /// Precedes the upload of an idle workload, and makes its position a snapshot point, so that the next
+    /// input does not invalidate the upload. Needs format version 5.
+    Point(Position),
 }

@@ -578,6 +578,7 @@ impl ShardState {
                 );
                 observer.handle_chunk(agent, workload, chunk.len());
             }
+            SnapshotPart::Point(position) => workload.declare_snapshot_point(position),
             SnapshotPart::Manifest(manifest) => {
                 let record = workload.accept_snapshot(
                     manifest,

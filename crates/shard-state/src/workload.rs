@@ -284,8 +284,15 @@ impl Workload {
         self.arrival_times.discard_processed(self.position.next_input_offset);
         self.input_digests.retain_last(self.input_tail.0 - self.position.next_input_offset.0);
         if step.is_snapshot_point {
-            let points = &mut self.snapshots.points;
-            snapshot_points::push_point(points, self.position, snapshot_points::SHARD_CAPACITY);
+            self.declare_snapshot_point(self.position);
+        }
+    }
+
+    /// Accepts a snapshot at `position` after later steps too. Ignores any but the committed position.
+    pub(crate) fn declare_snapshot_point(&mut self, position: Position) {
+        let points = &mut self.snapshots.points;
+        if position == self.position && points.last() != Some(&position) {
+            snapshot_points::push_point(points, position, snapshot_points::SHARD_CAPACITY);
         }
     }
 

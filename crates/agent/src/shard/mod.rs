@@ -147,6 +147,7 @@ impl Shard {
                 self.preloader.add_upcoming_deployment(app, id);
             }
             AgentMessage::DeltasEnabled if is_main => scope.port.are_deltas_enabled = true,
+            AgentMessage::UploadGrant { app } if is_main => scope.uploader.record_grant(app),
             AgentMessage::History { workload, result } => {
                 if let Some(request) = scope.fetcher.take_restore_request(connection, workload)
                     && let Some(slot) = slots.find_slot(workload)
@@ -232,7 +233,8 @@ impl Shard {
         let Scope { now, host, catalog, network, port, fetcher, uploader, .. } = scope;
         port.send_report(network);
         fetcher.send_requests(now, (host, catalog), port, network);
-        let upload_deadline = uploader.send_parts(now, port, network);
+        let is_urgent = host.replay_budget.is_debt_excessive();
+        let upload_deadline = uploader.send_parts(now, port, network, is_urgent);
         select_earliest(
             run_deadline,
             select_earliest(upload_deadline, port.get_redial_deadline(now)),

@@ -253,6 +253,7 @@ impl Slot {
         self.refuse_queries(scope);
         (self.role, self.used_at, self.inputs) = (None, scope.now, InputQueue::default());
         self.deltas.clear_queue();
+        self.cancel_snapshot();
         self.account_bytes(scope);
     }
 

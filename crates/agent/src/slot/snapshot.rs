@@ -8,20 +8,25 @@
 //!
 //! The shard accepts a position that no step declares only while it is the workload's position. A
 //! snapshot that missed its point therefore waits for the next one, or until the workload is idle.
+//! From format version 5, the owner of an idle workload declares its position without a step.
+//!
+//! A large snapshot waits until the uploader has room. Deltas start meanwhile, so the replay that a
+//! takeover would repeat does not grow.
 //!
 //! In a long series of timers before one input, the owner takes snapshots that only restores use.
 
 use tailfold_protocol::{
     InputOffset,
-    agent::{Assignment, Notice},
+    agent::{AgentMessage, Assignment, Notice},
     machine::JobClass,
-    step::Position,
+    step::{Position, SnapshotPart},
     timer::FoldPoint,
 };
 use tailfold_runtime::{CapturedSnapshot, EncodedSnapshot};
 
 use super::{InstanceState, Slot, WakeCondition};
 use crate::{
+    charge::Charge,
     host::{Completion, JobResult},
     instance::WorkloadInstance,
     schedule::{LONG_REPLAY_NS, SnapshotCost, SnapshotReason},
@@ -41,6 +46,19 @@ const IDLE_UPLOAD_COUNT: u32 = 4;
 /// A standby that keeps up can have this many snapshot points ahead of it.
 const MAX_STANDBY_TARGET_COUNT: usize = 2;
 
+/// What a snapshot holds from the start of its capture until its upload begins.
+struct SnapshotCharges {
+    debt: Charge,
+    _queue_space: Charge,
+}
+
+/// A snapshot that is being captured, or that waits for the commit of its position.
+pub(super) struct PendingCapture {
+    /// `None` while the instance scans its memory.
+    snapshot: Option<Box<CapturedSnapshot>>,
+    charges: SnapshotCharges,
+}
+
 #[derive(Default)]
 pub(super) struct SnapshotState {
     /// The snapshot points at which a standby stops, in order.
@@ -53,9 +71,9 @@ pub(super) struct SnapshotState {
     pub is_chain_full: bool,
     /// The size of the last snapshot that the slot encoded or restored.
     pub stored_bytes: usize,
-    /// Waits for the commit of its position.
-    pub captured: Option<Box<CapturedSnapshot>>,
-    is_encoding: bool,
+    pub captured: Option<Box<PendingCapture>>,
+    /// Present while a job encodes the snapshot.
+    encoding: Option<Box<SnapshotCharges>>,
     /// The offset of the shard's latest snapshot at the assignment.
     pub stored_offset: InputOffset,
     /// The committed point at the assignment, unless a restore has begun since.
@@ -97,9 +115,14 @@ impl Slot {
     }
 
     pub(super) fn is_taking_snapshot(&self) -> bool {
-        self.snapshot.captured.is_some()
-            || self.snapshot.is_encoding
-            || matches!(&self.instance, InstanceState::Present(instance) if instance.is_capturing)
+        self.snapshot.captured.is_some() || self.snapshot.encoding.is_some()
+    }
+
+    /// Frees the capacity of a snapshot that cannot proceed without an assignment. It is due again
+    /// after the next one.
+    pub(super) fn cancel_snapshot(&mut self) {
+        self.snapshot.is_deferred |= self.snapshot.captured.take().is_some();
+        self.get_instance().and_then(|instance| instance.schedule.take_debt());
     }
 
     /// Leaves the snapshots to the owner once this standby is far behind.
@@ -168,7 +191,7 @@ impl Slot {
             false => SnapshotReason::Replay,
         };
         let is_current = point == self.committed && offset == self.input_tail;
-        let is_busy = instance.is_capturing || state.captured.is_some() || state.is_encoding;
+        let is_busy = instance.is_capturing || state.captured.is_some() || state.encoding.is_some();
         // The shard refuses the snapshot that this input has overtaken.
         if state.undeclared_offset.take_if(|captured| *captured < offset).is_some() {
             state.is_deferred |= is_busy || scope.uploader.has_upload(self.app, self.index);
@@ -201,6 +224,10 @@ impl Slot {
             state.is_deferred = role.takes_snapshots && (state.is_deferred || reached_count > 0);
             (is_at_target || (state.is_deferred && has_been_idle()), is_at_target)
         };
+        let state_bytes = instance.workload.estimate_changed_bytes();
+        if is_due || state.is_deferred {
+            instance.schedule.update_debt(&scope.host.replay_budget, state_bytes);
+        }
         if !is_due || (is_among_timers && !role.is_owner) {
             return;
         }
@@ -212,12 +239,37 @@ impl Slot {
             || is_among_timers
             || (role.is_owner && offset == self.committed.offset)
         {
-            if is_busy || !scope.uploader.has_capacity(self.app, is_small(instance)) {
+            let size_bytes = match is_small(instance) {
+                true => state.stored_bytes,
+                false => state_bytes,
+            };
+            let is_urgent =
+                !scope.port.are_deltas_enabled || scope.host.replay_budget.is_debt_excessive();
+            let admission = (!is_busy)
+                .then(|| scope.uploader.admit_capture(self.app, size_bytes, is_urgent))
+                .flatten();
+            let Some(queue_space) = admission else {
+                state.is_deferred |= state.is_requested;
+                if will_track && !is_tracking {
+                    instance.workload.start_tracking();
+                    instance.schedule.record_tracking(deployment);
+                    instance.schedule.restart_after_gap(offset, state_bytes);
+                    instance.schedule.update_debt(&scope.host.replay_budget, state_bytes);
+                }
                 return;
-            }
+            };
             instance.workload.begin_snapshot();
             instance.is_capturing = true;
-            state.undeclared_offset = (!is_declared).then_some(offset);
+            let debt = instance.schedule.take_debt().expect("a due snapshot has a debt");
+            let charges = SnapshotCharges { debt, _queue_space: queue_space };
+            state.captured = Some(Box::new(PendingCapture { snapshot: None, charges }));
+            let can_declare = role.is_owner && scope.port.are_deltas_enabled;
+            if !is_declared && can_declare {
+                let part = SnapshotPart::Point(instance.workload.get_position());
+                let message = AgentMessage::Upload { workload: self.index, part };
+                scope.port.send_message(scope.network, scope.port.main, message);
+            }
+            state.undeclared_offset = (!is_declared && !can_declare).then_some(offset);
         }
         if will_track {
             instance.workload.start_tracking();
@@ -243,7 +295,10 @@ impl Slot {
             let Some(captured) = instance.completed_capture.take() else {
                 return WakeCondition::Run;
             };
-            (self.snapshot.captured, instance.is_capturing) = (Some(captured), false);
+            instance.is_capturing = false;
+            if let Some(pending) = &mut self.snapshot.captured {
+                pending.snapshot = Some(captured);
+            }
         }
         // No event tells a workload that it has been idle, or that the uploader has capacity again.
         let is_idle = self.committed.offset >= self.input_tail;
@@ -251,12 +306,16 @@ impl Slot {
             true => WakeCondition::Retry,
             false => WakeCondition::Event,
         };
-        let is_committed = |captured: &mut Box<CapturedSnapshot>| {
-            captured.get_position().get_point() <= self.committed
+        let is_committed = |pending: &mut Box<PendingCapture>| {
+            (pending.snapshot.as_ref())
+                .is_some_and(|captured| captured.get_position().get_point() <= self.committed)
         };
-        let Some(captured) = self.snapshot.captured.take_if(is_committed) else {
+        let Some(PendingCapture { snapshot: Some(captured), charges }) =
+            self.snapshot.captured.take_if(is_committed).map(|pending| *pending)
+        else {
             return condition;
         };
+        self.snapshot.encoding = Some(Box::new(charges));
         assert!(
             instance.get_point() >= captured.get_position().get_point(),
             "the capture is ahead of its instance"
@@ -267,7 +326,6 @@ impl Slot {
             scope.host.charge_loop_time(self.app, size_bytes as u64 * ENCODING_NS_PER_BYTE);
             self.upload_snapshot(scope, snapshot);
         } else {
-            self.snapshot.is_encoding = true;
             let (shard, workload) = (scope.port.shard, self.index);
             scope.host.spawn_job(JobClass::Background, move || Completion::Workload {
                 shard,
@@ -279,10 +337,11 @@ impl Slot {
     }
 
     pub(super) fn upload_snapshot(&mut self, scope: &mut Scope<'_>, snapshot: EncodedSnapshot) {
-        self.snapshot.is_encoding = false;
+        // The slot that started the job may have been removed since.
+        let Some(charges) = self.snapshot.encoding.take() else { return };
         self.snapshot.stored_bytes = snapshot.chunks.iter().map(|chunk| chunk.len()).sum();
         self.deltas.record_snapshot_activity(scope.now);
         scope.host.metrics.snapshots.increment(1);
-        scope.uploader.push_snapshot(self.app, self.index, snapshot);
+        scope.uploader.push_snapshot(self.app, self.index, snapshot, charges.debt);
     }
 }

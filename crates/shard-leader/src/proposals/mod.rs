@@ -25,6 +25,7 @@ use tailfold_protocol::{
     AppId, ConnectionId, Digest, Error, MonotonicTime, Timestamp, WorkloadIndex,
     codec::{encode_into, encode_into_in, write_version_marker},
     kafka::KafkaCommand,
+    step::SnapshotPart,
     version::FormatVersion,
     wait::Blocker,
 };
@@ -130,6 +131,10 @@ impl Proposals {
     /// Queues a command that no client waits for.
     pub fn push_command(&mut self, command: Command) {
         match command {
+            // A point must precede the steps that arrive after it.
+            Command::Snapshot { part: SnapshotPart::Point(_), .. } => {
+                self.control_commands.push_back((command, None));
+            }
             Command::Steps { .. } | Command::BacklogStep { .. } | Command::Snapshot { .. } => {
                 self.agent_queue.push(command);
             }
