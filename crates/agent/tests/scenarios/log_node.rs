@@ -142,7 +142,7 @@ impl LogNode {
             &mut |_, _| Ok(()),
         )
         .unwrap();
-        Self {
+        let mut node = Self {
             map: Arc::new(map),
             are_commits_paused: false,
             max_step_bytes_per_round: 0,
@@ -153,7 +153,16 @@ impl LogNode {
             leading_term: Term(0),
             applied_index: LogIndex(0),
             executor,
-        }
+        };
+        node.set_bulk_rate(MonotonicTime(0), 1 << 30);
+        node
+    }
+
+    /// Replaces the controller of a real node, which raises the rate until commits are delayed.
+    pub fn set_bulk_rate(&mut self, now: MonotonicTime, bytes_per_second: u64) {
+        let budget = self.shard.get_store().get_storage().get_bulk_budget();
+        budget.network.set_rate(now, bytes_per_second, 1.0);
+        budget.disk.set_rate(now, bytes_per_second, 1.0);
     }
 
     pub fn propose_command(&mut self, now: Now, command: &Command) {

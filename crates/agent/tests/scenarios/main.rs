@@ -14,5 +14,6 @@ mod replay_bounds;
 mod stalled_workloads;
 mod store_backlog;
 mod takeover;
+mod uploads;
 mod waiting_messages;
 mod workloads;
