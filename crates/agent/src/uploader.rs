@@ -140,7 +140,11 @@ impl ApplicationUploads {
                         (port.open_bulk(now, network)?, self.large.take_part()?);
                     let delay_us = part.1 / BULK_BYTES_PER_MICROSECOND;
                     self.next_bulk_send_at = now + Duration::from_micros(delay_us as u64);
-                    self.granted_bytes -= if needs_grants { part.1 as i64 } else { 0 };
+                    match needs_grants {
+                        true => self.granted_bytes -= part.1 as i64,
+                        false => metrics::counter!("tailfold_agent_urgent_upload_bytes_total")
+                            .increment(part.1 as u64),
+                    }
                     (connection, part)
                 }
             };
