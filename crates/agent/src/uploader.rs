@@ -21,8 +21,8 @@ use crate::{
     port::Port,
 };
 
-/// A larger snapshot uses the bulk connection.
-const MAX_SMALL_SNAPSHOT_BYTES: usize = 64 << 10;
+/// A larger snapshot uses the bulk connection, and waits for grants.
+pub const MAX_SMALL_SNAPSHOT_BYTES: usize = 64 << 10;
 /// Bounds the chunks that are sent and not yet committed.
 const WINDOW_BYTES: usize = 512 << 10;
 const BULK_BYTES_PER_MICROSECOND: usize = 64;

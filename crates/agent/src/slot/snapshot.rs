@@ -8,7 +8,7 @@
 //!
 //! The shard accepts a position that no step declares only while it is the workload's position. A
 //! snapshot that missed its point therefore waits for the next one, or until the workload is idle.
-//! From format version 5, the owner of an idle workload declares its position without a step.
+//! From format version 5, the owner of a large, idle state declares its position without a step.
 //!
 //! A large snapshot waits until the uploader has room. Deltas start meanwhile, so the replay that a
 //! takeover would repeat does not grow.
@@ -31,7 +31,7 @@ use crate::{
     instance::WorkloadInstance,
     schedule::{LONG_REPLAY_NS, SnapshotCost, SnapshotReason},
     scope::Scope,
-    uploader::estimate_upload_duration,
+    uploader::{MAX_SMALL_SNAPSHOT_BYTES, estimate_upload_duration},
 };
 
 /// The memory that one quantum of a capture scans.
@@ -263,7 +263,9 @@ impl Slot {
             let debt = instance.schedule.take_debt().expect("a due snapshot has a debt");
             let charges = SnapshotCharges { debt, _queue_space: queue_space };
             state.captured = Some(Box::new(PendingCapture { snapshot: None, charges }));
-            let can_declare = role.is_owner && scope.port.are_deltas_enabled;
+            let can_declare = role.is_owner
+                && scope.port.are_deltas_enabled
+                && size_bytes > MAX_SMALL_SNAPSHOT_BYTES;
             if !is_declared && can_declare {
                 let part = SnapshotPart::Point(instance.workload.get_position());
                 let message = AgentMessage::Upload { workload: self.index, part };
