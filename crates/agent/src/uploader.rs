@@ -1,7 +1,7 @@
 //! Sends snapshots to a shard at a rate that leaves room for its inputs and steps.
 //!
-//! A large snapshot waits for grants from the leader's bulk budget, and only a few are captured ahead of
-//! those. Both limits end while uploads are *urgent*, because a takeover would repeat too much work.
+//! A large snapshot waits for the leader's grants, and only a few are captured ahead of those. Uploads
+//! are *urgent* while a takeover would repeat too much work. Their grants then need no bulk budget.
 
 use std::{
     collections::{BTreeMap, VecDeque},
@@ -54,8 +54,10 @@ struct UploadQueue {
 }
 
 impl UploadQueue {
-    fn has_next_chunk(&self) -> bool {
-        self.uploads.front().is_some_and(|next| next.sent_chunk_count < next.snapshot.chunks.len())
+    /// Lists the sizes of the chunks that are not yet sent.
+    fn list_unsent_sizes(&self) -> impl Iterator<Item = usize> {
+        let chunks = self.uploads.iter().map(|next| &next.snapshot.chunks[next.sent_chunk_count..]);
+        chunks.flatten().map(|chunk| chunk.len())
     }
 
     /// Returns the next message, and the size of its chunk.
@@ -80,10 +82,10 @@ struct ApplicationUploads {
     large: UploadQueue,
     /// The estimated size of the large snapshots that are being captured or encoded.
     captured_bytes: ChargeTotal,
-    /// What the leader has granted, less what was sent. A whole chunk is sent while it is positive.
-    granted_bytes: i64,
-    /// The size of the request that waits for its grant, or 0.
-    requested_bytes: u32,
+    /// What the leader has granted, less what was sent.
+    granted_bytes: usize,
+    /// The size of the request that waits for its grant, and whether it is urgent.
+    request: Option<(u32, bool)>,
     unstored_bytes: usize,
     next_bulk_send_at: MonotonicTime,
     /// The time of the last stored chunk, or of the send that ended an idle period.
@@ -107,7 +109,7 @@ impl ApplicationUploads {
 
     /// Starts the unfinished uploads again, after chunks may have been lost.
     fn restart_uploads(&mut self) {
-        (self.unstored_bytes, self.requested_bytes) = (0, 0);
+        (self.unstored_bytes, self.granted_bytes, self.request) = (0, 0, None);
         for upload in [&mut self.small, &mut self.large]
             .into_iter()
             .filter_map(|queue| queue.uploads.front_mut())
@@ -122,7 +124,6 @@ impl ApplicationUploads {
         now: MonotonicTime,
         port: &mut Port,
         network: &mut dyn Network,
-        needs_grants: bool,
     ) -> Option<MonotonicTime> {
         if self.unstored_bytes == 0 {
             self.progress_at = now;
@@ -131,20 +132,14 @@ impl ApplicationUploads {
             let (connection, (message, size_bytes)) = match self.small.take_part() {
                 Some(part) => (port.main, part),
                 None if self.large.uploads.is_empty() => return None,
-                None if needs_grants && self.granted_bytes <= 0 && self.large.has_next_chunk() => {
-                    return None;
-                }
+                None if port.are_deltas_enabled && self.needs_grant() => return None,
                 None if now < self.next_bulk_send_at => return Some(self.next_bulk_send_at),
                 None => {
                     let (connection, part) =
                         (port.open_bulk(now, network)?, self.large.take_part()?);
                     let delay_us = part.1 / BULK_BYTES_PER_MICROSECOND;
                     self.next_bulk_send_at = now + Duration::from_micros(delay_us as u64);
-                    match needs_grants {
-                        true => self.granted_bytes -= part.1 as i64,
-                        false => metrics::counter!("tailfold_agent_urgent_upload_bytes_total")
-                            .increment(part.1 as u64),
-                    }
+                    self.granted_bytes = self.granted_bytes.saturating_sub(part.1);
                     (connection, part)
                 }
             };
@@ -154,13 +149,31 @@ impl ApplicationUploads {
         None
     }
 
-    /// Returns the size to request, if the next chunk needs a grant that has not been requested.
-    fn take_request(&mut self) -> Option<u32> {
-        if self.requested_bytes > 0 || self.granted_bytes > 0 || !self.large.has_next_chunk() {
-            return None;
+    /// Returns whether the next large part is a chunk that exceeds the granted bytes.
+    fn needs_grant(&self) -> bool {
+        let upload = self.large.uploads.front();
+        let chunk = upload.and_then(|upload| upload.snapshot.chunks.get(upload.sent_chunk_count));
+        chunk.is_some_and(|chunk| chunk.len() > self.granted_bytes)
+    }
+
+    /// Returns the size to request, if no request for the next chunks is pending, or one that was not urgent.
+    fn take_request(&mut self, is_urgent: bool) -> Option<u32> {
+        let size_bytes = match self.request {
+            Some((size_bytes, false)) if is_urgent => size_bytes,
+            None if self.needs_grant() => {
+                let totals = self.large.list_unsent_sizes().scan(0, |total, size_bytes| {
+                    *total += size_bytes as u32;
+                    Some(*total)
+                });
+                totals.take_while(|total| *total <= UPLOAD_GRANT_BYTES).last()?
+            }
+            _ => return None,
+        };
+        self.request = Some((size_bytes, is_urgent));
+        if is_urgent {
+            metrics::counter!("tailfold_agent_urgent_upload_bytes_total").increment(size_bytes.into());
         }
-        self.requested_bytes = self.large.size_bytes.min(UPLOAD_GRANT_BYTES as usize) as u32;
-        Some(self.requested_bytes)
+        Some(size_bytes)
     }
 
     fn is_idle(&self) -> bool {
@@ -203,7 +216,7 @@ impl Uploader {
 
     pub fn record_grant(&mut self, app: AppId) {
         if let Some(uploads) = self.0.get_mut(&app) {
-            uploads.granted_bytes += i64::from(std::mem::take(&mut uploads.requested_bytes));
+            uploads.granted_bytes += uploads.request.take().map_or(0, |(size, _)| size as usize);
         }
     }
 
@@ -231,12 +244,15 @@ impl Uploader {
         is_urgent: bool,
     ) -> Option<MonotonicTime> {
         self.0.retain(|_, uploads| !uploads.is_idle());
-        // A leader grants uploads from the format version on in which it stores deltas.
-        let needs_grants = port.are_deltas_enabled && !is_urgent;
         let send_parts = |(&app, uploads): (&AppId, &mut ApplicationUploads)| {
-            let deadline = uploads.send_parts(now, port, network, needs_grants);
-            if needs_grants && let Some(size_bytes) = uploads.take_request() {
-                port.send_message(network, port.main, AgentMessage::UploadRequest { app, size_bytes });
+            let deadline = uploads.send_parts(now, port, network);
+            // A leader grants uploads from the format version on in which it stores deltas.
+            if port.are_deltas_enabled
+                && uploads.unstored_bytes < WINDOW_BYTES
+                && let Some(size_bytes) = uploads.take_request(is_urgent)
+            {
+                let request = AgentMessage::UploadRequest { app, size_bytes, is_urgent };
+                port.send_message(network, port.main, request);
             }
             deadline
         };

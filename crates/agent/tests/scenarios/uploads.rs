@@ -2,11 +2,21 @@
 
 use tailfold_agent::AgentConfig;
 use tailfold_dispatch::DispatchConfig;
-use tailfold_protocol::{DeploymentId, deployment::GuestLimits, version::FormatVersion};
+use tailfold_protocol::{
+    AppId, DeploymentId, LaneId, NodeId,
+    agent::{AgentMessage, UPLOAD_GRANT_BYTES},
+    deployment::GuestLimits,
+    machine::{Event, Network},
+    message::Message,
+    step::SnapshotPart,
+    version::FormatVersion,
+};
 
 use crate::{
-    cluster::{Cluster, NEIGHBOR_APP, to_key},
+    cluster::{Cluster, NEIGHBOR_APP, to_agent, to_key},
+    log_node::{LOG, SHARD},
     model::InputKind,
+    network::NodeNetwork,
 };
 
 /// Returns a cluster in which `workload_count` workloads have a new state of 1 MiB, and the budget
@@ -60,8 +70,8 @@ fn the_next_input_does_not_invalidate_the_upload_of_an_idle_workload() {
     assert_eq!(offsets, [2; 3]);
 }
 
-/// Returns a cluster whose leader grants nothing, because a flush does not end.
-fn start_without_grants() -> Cluster {
+/// Returns a cluster whose leader grants only urgent uploads, because a flush does not end.
+fn start_without_budget() -> Cluster {
     let mut cluster = Cluster::start(1, DispatchConfig::default(), AgentConfig::default());
     cluster.log.seal_without_flush();
     cluster
@@ -69,7 +79,7 @@ fn start_without_grants() -> Cluster {
 
 #[test]
 fn deltas_start_while_the_first_snapshot_waits() {
-    let mut cluster = start_without_grants();
+    let mut cluster = start_without_budget();
     cluster.append_inputs((0..8).flat_map(|index| vec![(to_key(index), InputKind::FillMemory); 2]));
     for _ in 0..100 {
         cluster.append_inputs((0..8).map(|index| (to_key(index), InputKind::ExhaustGas)));
@@ -93,8 +103,8 @@ const REWRITING_GUEST: &str = r#"(module (memory (export "memory") 32)
       (br_if $next (i32.ne (local.tee $index (i32.add (local.get $index) (i32.const 1))) (i32.const 0x40000))))))"#;
 
 #[test]
-fn uploads_need_no_grant_once_a_takeover_would_replay_for_too_long() {
-    let mut cluster = start_without_grants();
+fn uploads_need_no_budget_once_a_takeover_would_replay_for_too_long() {
+    let mut cluster = start_without_budget();
     let guest = REWRITING_GUEST.replace("PADDING", &"(drop (i32.const 0))".repeat(2000));
     let limits = GuestLimits { gas_per_input: 2_000_000_000, ..GuestLimits::default() };
     cluster.propose_module(NEIGHBOR_APP, DeploymentId(1), &guest, limits);
@@ -106,4 +116,53 @@ fn uploads_need_no_grant_once_a_takeover_would_replay_for_too_long() {
     });
     let max_count = replay_counts.max().unwrap();
     assert!((15..=45).contains(&max_count), "max_replay_count={max_count}");
+}
+
+/// Sends `messages` from each of 300 further agents, and returns those.
+fn send_from_many_agents(cluster: &mut Cluster, messages: &[AgentMessage]) -> Vec<NodeId> {
+    let agents = Vec::from_iter((100..400).map(to_agent));
+    for &node in &agents {
+        cluster.wires.inboxes.entry(node).or_default();
+        let mut network = NodeNetwork { node, wires: &mut cluster.wires };
+        let connection = network.connect(&cluster.log.map.get_target(LOG, LaneId(0)).unwrap());
+        for message in messages.iter().cloned() {
+            network.send(connection, &Message::Agent { shard: SHARD, message });
+        }
+    }
+    agents
+}
+
+fn take_events(cluster: &mut Cluster, agents: &[NodeId]) -> Vec<Event> {
+    let inboxes = cluster.wires.inboxes.iter_mut().filter(|(node, _)| agents.contains(node));
+    inboxes.flat_map(|(_, inbox)| std::mem::take(inbox)).collect()
+}
+
+#[test]
+fn many_agents_share_one_window_also_for_urgent_uploads() {
+    for is_urgent in [false, true] {
+        let mut cluster = Cluster::start(1, DispatchConfig::default(), AgentConfig::default());
+        let request =
+            AgentMessage::UploadRequest { app: AppId(0), size_bytes: UPLOAD_GRANT_BYTES, is_urgent };
+        let agents = send_from_many_agents(&mut cluster, &[request]);
+        // These agents send nothing, so only the timeout frees the window.
+        for _ in 0..3 {
+            cluster.run_idle(1000);
+            assert_eq!(take_events(&mut cluster, &agents).len(), 2, "is_urgent={is_urgent}");
+        }
+    }
+}
+
+#[test]
+fn an_excess_of_chunks_closes_no_connection() {
+    let mut cluster = Cluster::start(1, DispatchConfig::default(), AgentConfig::default());
+    cluster.run_load(10);
+    let workload = cluster.describe_workload(&to_key(0)).index;
+    cluster.log.are_commits_paused = true;
+    let part = SnapshotPart::Chunk(vec![0; 256 << 10].into());
+    let agents = send_from_many_agents(&mut cluster, &vec![AgentMessage::Upload { workload, part }; 5]);
+    cluster.run_load(10);
+    assert!(take_events(&mut cluster, &agents).is_empty());
+    cluster.log.are_commits_paused = false;
+    cluster.finish_outputs();
+    assert_eq!(cluster.get_status().move_count, 0);
 }
