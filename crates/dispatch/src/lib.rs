@@ -71,7 +71,8 @@ use self::{
     upload_grants::UploadGrants,
 };
 
-/// An agent that sends more than this ahead of consensus is disconnected, and sends it again.
+/// An agent whose steps exceed this ahead of consensus is disconnected, and sends them again. Chunks
+/// have the same limit of their own. One that exceeds it is discarded, and its upload times out.
 const MAX_QUEUED_AGENT_BYTES: usize = 256 << 20;
 /// Longer than the interval at which an unanswered query is offered again.
 const QUERY_WAIT_DURATION: Duration = Duration::from_millis(100);
@@ -218,7 +219,8 @@ impl Dispatcher {
         message: AgentMessage,
     ) {
         let Session { connection, peer: agent, .. } = session;
-        if shard.proposals.get_queued_bytes() > MAX_QUEUED_AGENT_BYTES {
+        let chunk_bytes = self.upload_grants.get_received_bytes();
+        if shard.proposals.get_queued_bytes() > MAX_QUEUED_AGENT_BYTES + chunk_bytes {
             context.network.close(connection);
             return self.handle_disconnection(context, connection);
         }
@@ -267,11 +269,19 @@ impl Dispatcher {
                 tracing::warn!(%agent, "ignoring a snapshot point before format version 5");
             }
             AgentMessage::Upload { workload, part } => {
+                if let SnapshotPart::Chunk(chunk) = &part {
+                    if chunk_bytes > MAX_QUEUED_AGENT_BYTES
+                        || shard.state.get_workload(workload).is_none()
+                    {
+                        return;
+                    }
+                    self.upload_grants.record_received_chunk(chunk.len());
+                }
                 shard.proposals.push_snapshot_part(agent, workload, part);
             }
-            AgentMessage::UploadRequest { app, size_bytes } => {
+            AgentMessage::UploadRequest { app, size_bytes, is_urgent } => {
                 if (app.0 as usize) < shard.state.deployments.len() {
-                    self.upload_grants.push_request(connection, app, size_bytes);
+                    self.upload_grants.push_request(session, app, size_bytes, is_urgent);
                 }
             }
             _ => tracing::warn!(%agent, "ignoring a message that only a leader sends"),
@@ -575,6 +585,7 @@ impl ApplyObserver for Dispatcher {
     }
 
     fn handle_chunk(&mut self, agent: NodeId, workload: &Workload, size_bytes: usize) {
+        self.upload_grants.record_committed_chunk(agent, workload.app, size_bytes);
         let mut links = self.router.agent_table.links.iter_mut();
         if let Some(link) = links.find(|link| link.node == agent && link.is_connected()) {
             let urgency =
