@@ -34,7 +34,7 @@ use crate::{
 /// The longest time between two reports of an agent to a leader.
 pub const LEASE_RENEWAL_INTERVAL: std::time::Duration = std::time::Duration::from_millis(500);
 /// The largest [`AgentMessage::UploadRequest`].
-pub const UPLOAD_GRANT_BYTES: u32 = 256 << 10;
+pub const UPLOAD_GRANT_BYTES: u32 = crate::limits::MAX_CHUNK_BYTES as u32;
 
 /// A message about one shard, in either direction.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -79,9 +79,10 @@ pub enum AgentMessage {
     /// From the leader: a deployment that it installs once its agents have sent [`Notice::ModuleLoaded`].
     UpcomingDeployment { app: AppId, deployment: Box<Deployment> },
     /// From the agent, after [`Self::DeltasEnabled`]: asks to upload `size_bytes` of large snapshots, up
-    /// to [`UPLOAD_GRANT_BYTES`]. An application has one request at a time.
-    UploadRequest { app: AppId, size_bytes: u32 },
-    /// From the leader, on the connection of the request, once its node's bulk budget permits.
+    /// to [`UPLOAD_GRANT_BYTES`]. It replaces the application's earlier request. One that `is_urgent`
+    /// needs no bulk budget.
+    UploadRequest { app: AppId, size_bytes: u32, is_urgent: bool },
+    /// From the leader, on the connection of the request.
     UploadGrant { app: AppId },
 }
 
