@@ -171,7 +171,8 @@ impl ApplicationUploads {
         };
         self.request = Some((size_bytes, is_urgent));
         if is_urgent {
-            metrics::counter!("tailfold_agent_urgent_upload_bytes_total").increment(size_bytes.into());
+            metrics::counter!("tailfold_agent_urgent_upload_bytes_total")
+                .increment(size_bytes.into());
         }
         Some(size_bytes)
     }
@@ -190,13 +191,21 @@ pub struct Uploader(BTreeMap<AppId, ApplicationUploads>);
 
 impl Uploader {
     /// Admits the capture of a snapshot of about `size_bytes`. Hold the result until its upload begins.
-    pub fn admit_capture(&mut self, app: AppId, size_bytes: usize, is_urgent: bool) -> Option<Charge> {
+    pub fn admit_capture(
+        &mut self,
+        app: AppId,
+        size_bytes: usize,
+        is_urgent: bool,
+    ) -> Option<Charge> {
         let uploads = self.0.entry(app).or_default();
         let is_small = size_bytes <= MAX_SMALL_SNAPSHOT_BYTES;
         let large_bytes = uploads.large.size_bytes + uploads.captured_bytes.get_amount() as usize;
         let limit_bytes = if is_urgent { MAX_QUEUED_URGENT_BYTES } else { MAX_QUEUED_LARGE_BYTES };
-        (uploads.small.size_bytes < MAX_QUEUED_SMALL_BYTES && (is_small || large_bytes < limit_bytes))
-            .then(|| uploads.captured_bytes.add_charge(if is_small { 0 } else { size_bytes as u64 }))
+        (uploads.small.size_bytes < MAX_QUEUED_SMALL_BYTES
+            && (is_small || large_bytes < limit_bytes))
+            .then(|| {
+                uploads.captured_bytes.add_charge(if is_small { 0 } else { size_bytes as u64 })
+            })
     }
 
     pub fn has_upload(&self, app: AppId, workload: WorkloadIndex) -> bool {

@@ -123,7 +123,10 @@ impl UploadGrants {
             // The budget's rate grows while it is in use, so it pays for no request that must wait anyway.
             let next = self.unpaid.iter().position(|request| self.has_room(request.app));
             let Some(index) = next.filter(|_| retry_at.is_none() && !store.is_flushing()) else {
-                return select_earliest(retry_at, self.grants.front().map(|grant| grant.expires_at));
+                return select_earliest(
+                    retry_at,
+                    self.grants.front().map(|grant| grant.expires_at),
+                );
             };
             retry_at = self.pay_request(now, (budget, follower_count), index).err();
         }

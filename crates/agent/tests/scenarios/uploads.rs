@@ -32,7 +32,8 @@ fn start_with_new_states(version: FormatVersion, workload_count: u64) -> Cluster
 }
 
 fn count_snapshots(cluster: &mut Cluster, workload_count: u64) -> usize {
-    let has_snapshot = |index: &u64| cluster.describe_workload(&to_key(*index)).snapshot_offset.0 > 0;
+    let has_snapshot =
+        |index: &u64| cluster.describe_workload(&to_key(*index)).snapshot_offset.0 > 0;
     (0..workload_count).filter(has_snapshot).count()
 }
 
@@ -66,7 +67,8 @@ fn the_next_input_does_not_invalidate_the_upload_of_an_idle_workload() {
     cluster.run_idle(300);
     cluster.append_inputs((0..3).map(|index| (to_key(index), InputKind::Plain)));
     cluster.run_idle(2500);
-    let offsets = [0, 1, 2].map(|index| cluster.describe_workload(&to_key(index)).snapshot_offset.0);
+    let offsets =
+        [0, 1, 2].map(|index| cluster.describe_workload(&to_key(index)).snapshot_offset.0);
     assert_eq!(offsets, [2; 3]);
 }
 
@@ -141,8 +143,11 @@ fn take_events(cluster: &mut Cluster, agents: &[NodeId]) -> Vec<Event> {
 fn many_agents_share_one_window_also_for_urgent_uploads() {
     for is_urgent in [false, true] {
         let mut cluster = Cluster::start(1, DispatchConfig::default(), AgentConfig::default());
-        let request =
-            AgentMessage::UploadRequest { app: AppId(0), size_bytes: UPLOAD_GRANT_BYTES, is_urgent };
+        let request = AgentMessage::UploadRequest {
+            app: AppId(0),
+            size_bytes: UPLOAD_GRANT_BYTES,
+            is_urgent,
+        };
         let agents = send_from_many_agents(&mut cluster, &[request]);
         // These agents send nothing, so only the timeout frees the window.
         for _ in 0..3 {
@@ -159,7 +164,8 @@ fn an_excess_of_chunks_closes_no_connection() {
     let workload = cluster.describe_workload(&to_key(0)).index;
     cluster.log.are_commits_paused = true;
     let part = SnapshotPart::Chunk(vec![0; 256 << 10].into());
-    let agents = send_from_many_agents(&mut cluster, &vec![AgentMessage::Upload { workload, part }; 5]);
+    let agents =
+        send_from_many_agents(&mut cluster, &vec![AgentMessage::Upload { workload, part }; 5]);
     cluster.run_load(10);
     assert!(take_events(&mut cluster, &agents).is_empty());
     cluster.log.are_commits_paused = false;
