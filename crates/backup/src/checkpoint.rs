@@ -14,6 +14,7 @@ use crate::{
     batch::CheckpointRef,
     chain::{Chain, ChainEnd, count_objects},
     object::{ObjectRequests, encode_frame, skip_damage},
+    reader::SharedPacing,
     restore::{PROBING_THREAD_COUNT, map_in_parallel},
 };
 
@@ -44,16 +45,23 @@ pub(crate) fn is_owned_by_backup(name: &str) -> bool {
 
 impl FileObject {
     /// Uploads the object to `archive` from a file of `checkpoint`, or else from the source of a
-    /// restore. Returns false if neither has an intact copy. Blocks.
+    /// restore with `request_count` reads at once. Returns false if neither has an intact copy. Blocks.
     pub fn upload_copy(
         &self,
         archive: &dyn Archive,
         checkpoint: &DurableCheckpoint,
+        request_count: usize,
+        pacing: Option<&SharedPacing<'_>>,
     ) -> Result<bool, StorageError> {
         let Self { ref name, size_bytes, hash, .. } = *self;
+        let pace_piece = |piece: &Result<Bytes, StorageError>| {
+            if let (Some(pacing), Ok(piece)) = (pacing, piece) {
+                pacing.wait_for_network(piece.len() as u64);
+            }
+        };
         let is_copy = |file: &CheckpointFile<'_>| file.hash == hash && file.is_intact_on_disk();
         if let Some(file) = checkpoint.list_files().find(is_copy) {
-            match archive.upload_object(name, file.read_pieces()) {
+            match archive.upload_object(name, file.read_pieces().inspect(pace_piece)) {
                 Err(StorageError::Corrupt { .. }) => {}
                 result => return result.map(|()| true),
             }
@@ -62,8 +70,8 @@ impl FileObject {
         if storage.get_sources().is_none() {
             return Ok(false);
         }
-        let pieces = storage.read_inherited_object(group, name, (size_bytes, hash), 1);
-        Ok(skip_damage(archive.upload_object(name, pieces))?.is_some())
+        let pieces = storage.read_inherited_object(group, name, (size_bytes, hash), request_count);
+        Ok(skip_damage(archive.upload_object(name, pieces.inspect(pace_piece)))?.is_some())
     }
 }
 

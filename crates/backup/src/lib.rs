@@ -9,6 +9,7 @@
 //! CLUSTER_ID/backup/GROUP/files/TIME-N-HASH    a file that checkpoint N was the first to name
 //! CLUSTER_ID/backup/GROUP/index-0, index-1     where the batches start, and a recent one
 //! CLUSTER_ID/backup/GROUP/pins                 the expired segments that checkpoints name
+//! CLUSTER_ID/backup/GROUP/progress             the position of the verification and the scrub
 //! ```
 //!
 //! It reads a store only through [`tailfold_storage::DurableCheckpoint`], and creates one only through
@@ -22,7 +23,7 @@
 //!   batch names a checkpoint only after all its files exist.
 //! - A batch follows every blob that its entries or its checkpoint name. No blob is deleted.
 //! - The checkpoints that name an object under `files/` are consecutive.
-//! - A checkpoint lists every inherited object of its predecessor until that object is copied. The
+//! - A checkpoint lists every inherited object of its predecessor until its copy is proven. The
 //!   latest one therefore shows whether any needs the source of a restore.
 //! - A final segment has its name in the archive, and the store deletes it after a trim.
 
@@ -34,11 +35,14 @@ mod checkpoint;
 mod common_period;
 mod entry_buffer;
 mod expiry;
+mod inherited;
 mod maintainer;
 mod node;
 mod object;
 mod pins;
 mod probe;
+mod progress;
+mod reader;
 mod restore;
 mod setup;
 mod uploader;

@@ -26,6 +26,7 @@ use crate::{
     maintainer::{JobContext, Maintenance},
     node::NodeBackup,
     object::ObjectRequests,
+    progress::CheckProgress,
 };
 
 const MAX_BATCH_BYTES: u64 = 16 << 20;
@@ -120,6 +121,8 @@ struct JobOutput {
     has_lost_objects: bool,
     /// `Some` if the job has seen to it that the archive has these blobs.
     blob_digests: Option<Arc<[Digest]>>,
+    /// `Some` if the job has read it.
+    progress: Option<CheckProgress>,
 }
 
 /// Extends the chain during one leadership.
@@ -136,7 +139,7 @@ struct Uploader {
     /// Whether the run of `last_batch` has lost objects, so that the next batch starts another.
     is_run_broken: bool,
     /// The blobs that the archive had at the last batch of this leader.
-    stored_blobs: Arc<[Digest]>,
+    stored_blobs: Option<Arc<[Digest]>>,
     job: Option<Receiver<Result<JobOutput, StorageError>>>,
     error: Option<String>,
     /// The start of the last job, and the time at which the next one is due.
@@ -291,14 +294,14 @@ impl Uploader {
             last_batch: None,
             inherited_bytes: bound_inherited_bytes(&store.get_durable_checkpoint()),
             is_run_broken: false,
-            stored_blobs: Arc::default(),
+            stored_blobs: None,
             job: None,
             error: None,
             started_at: now,
             due_at: now,
             due_group_time: None,
             requested_time: Timestamp::default(),
-            maintenance: Maintenance::new(now),
+            maintenance: Maintenance::new(now, CheckProgress::default()),
         }
     }
 
@@ -335,8 +338,8 @@ impl Uploader {
         } else if let Some(batch) =
             self.end.and_then(|end| end.header).filter(|_| !self.is_run_broken)
         {
-            let stored = BackupTick { blob_digests: &self.stored_blobs, ..*tick };
-            actions.seal_index = self.maintenance.tick(&stored, store, batch, buffer);
+            actions.seal_index =
+                self.maintenance.tick(tick, store, batch, (buffer, self.stored_blobs.as_ref()));
             if self.job.is_none()
                 && buffer.get_size_bytes() >= full_batch_bytes
                 && batch.time < buffer.get_time()
@@ -363,7 +366,11 @@ impl Uploader {
                         storage.verify_archive()
                     }?;
                     node.verify_shared_archive(storage)?;
-                    read_end(context, known, start)
+                    let output = read_end(context, known, start)?;
+                    // The maintenance starts only once this leader knows a batch.
+                    let read_progress = || context.get_chain().read_progress(start.override_count);
+                    let is_first = known.is_none() && output.end.header.is_some();
+                    Ok(JobOutput { progress: is_first.then(read_progress).transpose()?, ..output })
                 };
                 (self.job, self.started_at) = (Some(JobContext::spawn_job(store, find_end)), now);
             }
@@ -387,12 +394,16 @@ impl Uploader {
         let Some(result) = self.job.as_ref().and_then(|job| job.try_recv().ok()) else { return };
         (self.job, self.end) = (None, result.as_ref().ok().map(|output| output.end));
         match result {
-            Ok(JobOutput { end, inherited_bytes, has_lost_objects, blob_digests }) => {
+            Ok(JobOutput { end, inherited_bytes, has_lost_objects, blob_digests, progress }) => {
                 // Another writer or another archive can lack what this leader has stored.
-                self.stored_blobs = blob_digests.filter(|_| !has_lost_objects).unwrap_or_default();
+                self.stored_blobs = blob_digests.filter(|_| !has_lost_objects);
+                if let Some(progress) = progress {
+                    self.maintenance = Maintenance::new(now, progress);
+                }
                 if has_lost_objects {
                     tracing::error!(group = %store.get_group(), "the archive has lost objects; the backup continues from a new checkpoint");
-                    (self.maintenance, self.due_at) = (Maintenance::new(now), now);
+                    let progress = self.maintenance.get_progress().clone().forget_reads();
+                    (self.maintenance, self.due_at) = (Maintenance::new(now, progress), now);
                 }
                 self.is_run_broken =
                     has_lost_objects || (self.is_run_broken && end.header == self.last_batch);
@@ -468,7 +479,8 @@ impl Uploader {
         let verifies_sharing = previous.is_none_or(|batch| batch.time < self.requested_time)
             || node.lock_state().health.failure_seconds.is_some();
         let blob_digests = tick.blob_digests.clone();
-        let is_new = |digest: &Digest| self.stored_blobs.binary_search(digest).is_err();
+        let stored_blobs = self.stored_blobs.as_deref().unwrap_or_default();
+        let is_new = |digest: &Digest| stored_blobs.binary_search(digest).is_err();
         let new_blobs = Vec::from_iter(blob_digests.iter().copied().filter(is_new));
         self.job = Some(JobContext::spawn_job(store, move |context| {
             let (chain, object) = (context.get_chain(), encode_batch(&header, &entries));
@@ -531,6 +543,7 @@ impl Uploader {
                 inherited_bytes: None,
                 has_lost_objects,
                 blob_digests: Some(blob_digests),
+                progress: None,
             })
         }));
     }
@@ -554,5 +567,5 @@ fn read_end(
     // A restore increases `override_count`, which also shows on a node without `[restore]`.
     let may_inherit = context.get_storage().get_sources().is_some() || start.override_count > 0;
     let inherited_bytes = if may_inherit { chain.measure_inherited_bytes(end)? } else { None };
-    Ok(JobOutput { end, inherited_bytes, has_lost_objects, blob_digests: None })
+    Ok(JobOutput { end, inherited_bytes, has_lost_objects, blob_digests: None, progress: None })
 }

@@ -4,28 +4,24 @@
 //! object is uploaded again if the leader or the source of a restore still has it. A pass runs only
 //! once the inherited objects are copied, so it requires them in this cluster's own archive too.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeSet, VecDeque};
 
-use rand::{SeedableRng, rngs::SmallRng, seq::SliceRandom};
+use serde::{Deserialize, Serialize};
 use tailfold_protocol::{
     Digest,
     backup::{DamagedObject, MAX_DAMAGED_OBJECT_COUNT, Verification},
 };
-use tailfold_storage::{DurableCheckpoint, OBJECT_PIECE_BYTES, StorageError};
-use xxhash_rust::xxh3::Xxh3;
+use tailfold_storage::{DurableCheckpoint, StorageError};
 
 use crate::{
-    batch::{BatchHeader, split_batch},
+    batch::BatchHeader,
     blobs::upload_blob,
     catalog::Registration,
     chain::{Chain, Index},
-    checkpoint::FileObject,
-    object::{ObjectRequests, WHOLE_OBJECT, skip_damage},
+    checkpoint::{FileObject, is_owned_by_backup},
+    object::{ObjectRequests, skip_damage},
+    reader::{ObjectReader, PartialHash},
 };
-
-/// A request counts as at least this many bytes. At the default rates, the scrub of an idle group
-/// then reads batches as often as the group writes them.
-const MIN_REQUEST_BYTES: u64 = 1 << 20;
 
 /// What one step of a pass reads and repairs with.
 pub(crate) struct VerificationContext<'a> {
@@ -35,198 +31,103 @@ pub(crate) struct VerificationContext<'a> {
     /// Only the metadata group has one.
     pub registration: Option<&'a Registration>,
     pub shard_count: u32,
+    /// The stored blobs that this group verifies, in ascending order.
+    pub blob_digests: &'a [Digest],
 }
 
-pub(crate) struct Verifier {
+/// All that another leader needs to continue a pass.
+#[derive(Clone, Default, Serialize, Deserialize)]
+pub(crate) struct PassPosition {
     pub result: Verification,
-    /// Whether a restore to the latest time needs a batch or a checkpoint that is damaged.
-    pub needs_checkpoint: bool,
     last: BatchHeader,
     has_checked_indexes: bool,
-    /// The blobs that remain.
-    blob_digests: Vec<Digest>,
+    has_checked_blobs: bool,
+    /// The blobs above this one remain.
+    checked_blob: Option<Digest>,
     /// The batches below this number remain.
     batch_end: u64,
-    /// The checkpoint that was read last, the names of its objects, and those that remain.
-    checkpoint_number: u64,
-    names: BTreeSet<String>,
-    objects: Vec<FileObject>,
-    /// The progress in the last of `objects`.
-    offset: u64,
-    hasher: Box<Xxh3>,
+    /// The checkpoints that the read batches name and that are not complete, newest first.
+    checkpoint_numbers: VecDeque<u64>,
+    /// The lowest checkpoint that any of those batches names.
+    lowest_checkpoint: Option<u64>,
+    /// The last checkpoint whose objects are all checked.
+    checked_checkpoint: Option<u64>,
+    /// The objects of the first of `checkpoint_numbers` remain if their rank is below that of this one.
+    checked_name: Option<String>,
 }
 
-impl Verifier {
-    pub fn new(last: BatchHeader, blob_digests: &[Digest]) -> Self {
-        let mut blob_digests = blob_digests.to_vec();
-        blob_digests.shuffle(&mut SmallRng::seed_from_u64(last.time.get_unsigned_micros()));
-        Self {
-            result: Verification { started_at: last.time, ..Verification::default() },
-            needs_checkpoint: false,
-            last,
-            has_checked_indexes: false,
-            blob_digests,
-            batch_end: last.number + 1,
-            checkpoint_number: u64::MAX,
-            names: BTreeSet::new(),
-            objects: Vec::new(),
-            offset: 0,
-            hasher: Box::default(),
+/// A pass reads a checkpoint's objects in descending rank: the files, which a restore needs first, and
+/// then the archived segments, newest first.
+fn get_rank(name: &str) -> (bool, &str) {
+    (is_owned_by_backup(name), name)
+}
+
+/// A checkpoint that this leader has read.
+struct OpenCheckpoint {
+    number: u64,
+    names: BTreeSet<String>,
+    /// Those that remain, in ascending rank.
+    objects: Vec<FileObject>,
+}
+
+#[derive(Default)]
+pub(crate) struct Verifier {
+    pub position: PassPosition,
+    /// Whether a restore to the latest time needs a batch or a checkpoint that is damaged.
+    pub needs_checkpoint: bool,
+    current: Option<OpenCheckpoint>,
+    /// The names of the objects of `position.checked_checkpoint`, if this leader has read it.
+    checked_names: Option<BTreeSet<String>>,
+    partial_hash: PartialHash,
+}
+
+impl VerificationContext<'_> {
+    /// Returns the value of an intact object, or else the report of its damage. `repair` returns
+    /// whether it has succeeded.
+    pub fn confirm_damage<T>(
+        &self,
+        result: Result<T, StorageError>,
+        repair: impl FnOnce() -> Result<bool, StorageError>,
+    ) -> Result<Result<T, DamagedObject>, StorageError> {
+        let Err(StorageError::DamagedObject { object: name, reason }) = result else {
+            return result.map(Ok);
+        };
+        // Every object is missing from an archive that is not mounted.
+        self.checkpoint.get_storage().verify_archive()?;
+        // Another leader can have deleted the object. A retry uses the index's next update.
+        let stored = skip_damage(self.chain.read_index())?.flatten().unwrap_or_default();
+        if stored.get_first_checkpoint() > self.index.get_first_checkpoint() {
+            let cause = std::io::Error::other("another leader has advanced the expiry");
+            return Err(StorageError::new_unavailable(&name, cause));
         }
+        let is_repaired = repair()?;
+        tracing::error!(name, reason, is_repaired, "an object of the backup is damaged");
+        metrics::counter!("tailfold_corrupt_files_total").increment(is_repaired.into());
+        Ok(Err(DamagedObject { name, reason, is_repaired }))
+    }
+}
+
+impl PassPosition {
+    pub fn new(last: BatchHeader) -> Self {
+        let result = Verification { started_at: last.time, ..Verification::default() };
+        let mut position = Self { result, last, batch_end: last.number + 1, ..Self::default() };
+        position.add_checkpoint_of(last);
+        position
     }
 
     pub fn is_complete(&self, index: &Index) -> bool {
-        self.blob_digests.is_empty()
-            && self.objects.is_empty()
+        self.has_checked_blobs
+            && self.checkpoint_numbers.is_empty()
             && self.batch_end <= index.get_first_batch()
     }
 
-    /// Continues until the pass is complete or has read `min_bytes`, and returns the bytes read.
-    /// After an error, the next call repeats the failed request. Blocks.
-    pub fn verify_objects(
-        &mut self,
-        context: &VerificationContext<'_>,
-        min_bytes: u64,
-    ) -> Result<u64, StorageError> {
-        if !self.has_checked_indexes {
-            self.verify_indexes(context)?;
-            self.has_checked_indexes = true;
-        }
-        if self.checkpoint_number < context.index.get_first_checkpoint() {
-            self.skip_expired_objects(context)?;
-        }
-        let mut read_bytes = 0;
-        while read_bytes < min_bytes && !self.is_complete(context.index) {
-            let size_bytes = match self.objects.last().cloned() {
-                Some(object) => self.verify_piece(context, &object)?,
-                None if !self.blob_digests.is_empty() => self.verify_blob(context)?,
-                None => self.verify_batch(context)?,
-            };
-            self.result.size_bytes += size_bytes;
-            read_bytes += size_bytes.max(MIN_REQUEST_BYTES);
-        }
-        Ok(read_bytes)
-    }
-
-    fn verify_indexes(&mut self, context: &VerificationContext<'_>) -> Result<(), StorageError> {
-        let chain = context.chain;
-        let read_copy = |name: String| chain.archive.fetch_value::<Index>(&name);
-        for result in chain.list_index_names().map(read_copy) {
-            self.record_result(context, result, || chain.write_index(context.index).map(|_| true))?;
-        }
-        if let Some(registration) = context.registration {
-            for result in registration.check_objects(chain.archive) {
-                let repair = || {
-                    registration.write_objects(chain.archive, context.shard_count).map(|()| true)
-                };
-                self.record_result(context, result, repair)?;
-            }
-        }
-        Ok(())
-    }
-
-    /// A slow pass outlasts the restore window.
-    fn skip_expired_objects(
-        &mut self,
-        context: &VerificationContext<'_>,
-    ) -> Result<(), StorageError> {
-        let number = context.index.get_first_checkpoint();
-        let retained = context.chain.list_objects(number)?;
-        (self.checkpoint_number, self.names) =
-            (number, retained.into_iter().map(|object| object.name).collect());
-        if self.objects.last().is_some_and(|object| !self.names.contains(&object.name)) {
-            self.finish_object();
-        }
-        self.objects.retain(|object| self.names.contains(&object.name));
-        Ok(())
-    }
-
-    fn verify_blob(&mut self, context: &VerificationContext<'_>) -> Result<u64, StorageError> {
-        let (archive, digest) =
-            (context.chain.archive, self.blob_digests[self.blob_digests.len() - 1]);
-        let repair = || upload_blob(archive, context.checkpoint.get_storage(), digest);
-        let content = self.record_result(context, archive.fetch_blob(digest), repair)?;
-        self.blob_digests.pop();
-        Ok(content.map_or(0, |content| content.len() as u64))
-    }
-
-    fn verify_batch(&mut self, context: &VerificationContext<'_>) -> Result<u64, StorageError> {
-        let (chain, number) = (context.chain, self.batch_end - 1);
-        let (name, mut size_bytes) = (chain.get_batch_name(number), 0);
-        let result = chain.archive.fetch_range(&name, WHOLE_OBJECT).and_then(|object| {
-            size_bytes = object.len() as u64;
-            split_batch(&name, object)
-        });
-        let checkpoint = result.as_ref().ok().and_then(|(header, _)| header.checkpoint);
-        let unread_numbers = context.index.get_first_checkpoint()..self.checkpoint_number;
-        if let Some(checkpoint) = checkpoint.filter(|found| unread_numbers.contains(&found.number))
+    fn add_checkpoint_of(&mut self, batch: BatchHeader) {
+        if let Some(checkpoint) = batch.checkpoint
+            && self.lowest_checkpoint.is_none_or(|lowest| checkpoint.number < lowest)
         {
-            self.start_checkpoint(context, checkpoint.number)?;
+            self.checkpoint_numbers.push_back(checkpoint.number);
+            self.lowest_checkpoint = Some(checkpoint.number);
         }
-        let is_damaged = self.record_result(context, result, || Ok(false))?.is_none();
-        self.needs_checkpoint |=
-            is_damaged && self.last.checkpoint.is_some_and(|latest| number >= latest.first_batch);
-        self.batch_end = number;
-        Ok(size_bytes)
-    }
-
-    fn start_checkpoint(
-        &mut self,
-        context: &VerificationContext<'_>,
-        number: u64,
-    ) -> Result<(), StorageError> {
-        let result = context.chain.read_checkpoint(number);
-        if let Some(stored) = self.record_result(context, result, || Ok(false))? {
-            let names = stored.objects.iter().map(|object| object.name.clone()).collect();
-            let verified_names = std::mem::replace(&mut self.names, names);
-            self.objects = stored.objects;
-            self.objects.retain(|object| !verified_names.contains(&object.name));
-            // Elections restart the pass, and must starve no object.
-            self.objects
-                .shuffle(&mut SmallRng::seed_from_u64(self.last.time.get_unsigned_micros()));
-        } else {
-            self.needs_checkpoint |= self.last.checkpoint.is_some_and(|last| last.number == number);
-        }
-        self.checkpoint_number = number;
-        Ok(())
-    }
-
-    fn verify_piece(
-        &mut self,
-        context: &VerificationContext<'_>,
-        object: &FileObject,
-    ) -> Result<u64, StorageError> {
-        let (archive, name) = (context.chain.archive, &object.name);
-        let size_bytes = OBJECT_PIECE_BYTES.min(object.size_bytes - self.offset);
-        let range = self.offset..self.offset + size_bytes;
-        let result = match archive.fetch_range(name, range.clone()) {
-            Ok(piece) if piece.len() as u64 == size_bytes => {
-                self.hasher.update(&piece);
-                if range.end < object.size_bytes {
-                    self.offset = range.end;
-                    return Ok(size_bytes);
-                }
-                let is_intact = self.hasher.digest128() == object.hash;
-                is_intact
-                    .then_some(())
-                    .ok_or_else(|| StorageError::new_damaged(name, "its checksum differs"))
-            }
-            result => result.and(Err(StorageError::new_damaged(name, "it is truncated"))),
-        };
-        self.restart_object();
-        self.record_result(context, result, || object.upload_copy(archive, context.checkpoint))?;
-        self.finish_object();
-        Ok(size_bytes)
-    }
-
-    fn restart_object(&mut self) {
-        self.offset = 0;
-        self.hasher.reset();
-    }
-
-    fn finish_object(&mut self) {
-        self.objects.pop();
-        self.restart_object();
     }
 
     /// Counts one object. If it is damaged, calls `repair`, which returns whether it succeeded.
@@ -236,30 +137,183 @@ impl Verifier {
         result: Result<T, StorageError>,
         repair: impl FnOnce() -> Result<bool, StorageError>,
     ) -> Result<Option<T>, StorageError> {
-        let value = match result {
-            Ok(value) => Some(value),
-            Err(StorageError::DamagedObject { object: name, reason }) => {
-                // Every object is missing from an archive that is not mounted.
-                context.checkpoint.get_storage().verify_archive()?;
-                // Another leader can have deleted the object. A retry uses the index's next update.
-                let stored = skip_damage(context.chain.read_index())?.flatten().unwrap_or_default();
-                if stored.get_first_checkpoint() > context.index.get_first_checkpoint() {
-                    let cause = std::io::Error::other("another leader has advanced the expiry");
-                    return Err(StorageError::new_unavailable(&name, cause));
-                }
-                let is_repaired = repair()?;
-                tracing::error!(name, reason, is_repaired, "an object of the backup is damaged");
-                metrics::counter!("tailfold_corrupt_files_total").increment(is_repaired.into());
-                let damaged_objects = &mut self.result.damaged_objects;
-                damaged_objects.push(DamagedObject { name, reason, is_repaired });
-                damaged_objects.sort_by_key(|object| object.is_repaired);
-                damaged_objects.truncate(MAX_DAMAGED_OBJECT_COUNT);
-                None
-            }
-            Err(error) => return Err(error),
-        };
+        let result = context.confirm_damage(result, repair)?;
         self.result.object_count += 1;
-        Ok(value)
+        let record_damage = |object| {
+            let damaged_objects = &mut self.result.damaged_objects;
+            damaged_objects.push(object);
+            damaged_objects.sort_by_key(|object| object.is_repaired);
+            damaged_objects.truncate(MAX_DAMAGED_OBJECT_COUNT);
+        };
+        Ok(result.map_err(record_damage).ok())
+    }
+}
+
+impl Verifier {
+    pub fn new(position: PassPosition) -> Self {
+        Self { position, ..Self::default() }
+    }
+
+    /// Returns a lower bound on the size of the whole pass.
+    pub fn estimate_total_bytes(&self) -> u64 {
+        let objects = self.current.iter().flat_map(|checkpoint| &checkpoint.objects);
+        self.position.result.size_bytes + objects.map(|object| object.size_bytes).sum::<u64>()
+    }
+
+    /// Continues until the pass is complete or `reader` has reached its limit. After an error, the
+    /// next call repeats the failed request. Blocks.
+    pub fn verify_objects(
+        &mut self,
+        context: &VerificationContext<'_>,
+        reader: &mut ObjectReader<'_>,
+    ) -> Result<(), StorageError> {
+        if !self.position.has_checked_indexes {
+            self.verify_indexes(context)?;
+            self.position.has_checked_indexes = true;
+        }
+        while !reader.is_exhausted() && !self.position.is_complete(context.index) {
+            self.skip_expired_checkpoints(context.index);
+            match self.position.checkpoint_numbers.front() {
+                _ if !self.position.has_checked_blobs => self.verify_blob(context, reader)?,
+                Some(&number) if self.current.as_ref().is_none_or(|open| open.number != number) => {
+                    reader.total.add_request(0);
+                    self.open_checkpoint(context, number)?;
+                }
+                Some(_) => self.verify_files(context, reader)?,
+                None => self.verify_batches(context, reader)?,
+            }
+        }
+        Ok(())
+    }
+
+    fn verify_indexes(&mut self, context: &VerificationContext<'_>) -> Result<(), StorageError> {
+        let (chain, position) = (context.chain, &mut self.position);
+        let read_copy = |name: String| chain.archive.fetch_value::<Index>(&name);
+        for result in chain.list_index_names().map(read_copy) {
+            position.record_result(context, result, || {
+                chain.write_index(context.index).map(|_| true)
+            })?;
+        }
+        if let Some(registration) = context.registration {
+            for result in registration.check_objects(chain.archive) {
+                let repair = || {
+                    registration.write_objects(chain.archive, context.shard_count).map(|()| true)
+                };
+                position.record_result(context, result, repair)?;
+            }
+        }
+        Ok(())
+    }
+
+    /// A slow pass outlasts the restore window. The checkpoints that name an object are consecutive,
+    /// so only the pass's first one can leave unchecked objects to the oldest that is retained.
+    fn skip_expired_checkpoints(&mut self, index: &Index) {
+        let (position, first_number) = (&mut self.position, index.get_first_checkpoint());
+        if position.checkpoint_numbers.front().is_some_and(|number| *number < first_number) {
+            let successor = position.checked_checkpoint.is_none().then_some(first_number);
+            position.checkpoint_numbers = successor.into_iter().collect();
+            position.checked_name.take_if(|_| successor.is_none());
+        }
+    }
+
+    fn verify_blob(
+        &mut self,
+        context: &VerificationContext<'_>,
+        reader: &mut ObjectReader<'_>,
+    ) -> Result<(), StorageError> {
+        let (archive, position) = (context.chain.archive, &mut self.position);
+        let mut digests = context.blob_digests.iter().copied();
+        let Some(digest) = digests.find(|digest| Some(*digest) > position.checked_blob) else {
+            position.has_checked_blobs = true;
+            return Ok(());
+        };
+        let repair = || upload_blob(archive, context.checkpoint.get_storage(), digest);
+        let content = position.record_result(context, archive.fetch_blob(digest), repair)?;
+        let size_bytes = content.map_or(0, |content| content.len() as u64);
+        reader.total.add_request(size_bytes);
+        position.result.size_bytes += size_bytes;
+        position.checked_blob = Some(digest);
+        Ok(())
+    }
+
+    fn verify_batches(
+        &mut self,
+        context: &VerificationContext<'_>,
+        reader: &mut ObjectReader<'_>,
+    ) -> Result<(), StorageError> {
+        let Self { position, needs_checkpoint, .. } = self;
+        let numbers = (context.index.get_first_batch()..position.batch_end).rev();
+        reader.check_batches(numbers, |number, size_bytes, result| {
+            match position.record_result(context, result, || Ok(false))? {
+                Some(header) => position.add_checkpoint_of(header),
+                None => {
+                    let latest = position.last.checkpoint;
+                    *needs_checkpoint |= latest.is_some_and(|latest| number >= latest.first_batch);
+                }
+            }
+            position.result.size_bytes += size_bytes;
+            position.batch_end = number;
+            Ok(())
+        })
+    }
+
+    fn open_checkpoint(
+        &mut self,
+        context: &VerificationContext<'_>,
+        number: u64,
+    ) -> Result<(), StorageError> {
+        let (chain, position) = (context.chain, &mut self.position);
+        if let (None, Some(checked_number)) = (&self.checked_names, position.checked_checkpoint) {
+            let objects = chain.list_objects(checked_number)?;
+            self.checked_names = Some(objects.into_iter().map(|object| object.name).collect());
+        }
+        // An intact checkpoint is counted with its last object, because each leader reads it.
+        let mut objects = match chain.read_checkpoint(number) {
+            Ok(stored) => stored.objects,
+            result => {
+                position.record_result(context, result, || Ok(false))?;
+                self.needs_checkpoint |=
+                    position.last.checkpoint.is_some_and(|last| last.number == number);
+                position.checkpoint_numbers.pop_front();
+                position.checked_name = None;
+                return Ok(());
+            }
+        };
+        let names = objects.iter().map(|object| object.name.clone()).collect();
+        let checked_rank = position.checked_name.as_deref().map(get_rank);
+        objects.retain(|FileObject { name, .. }| {
+            checked_rank.is_none_or(|rank| get_rank(name) < rank)
+                && !self.checked_names.as_ref().is_some_and(|names| names.contains(name))
+        });
+        objects.sort_by(|left, right| get_rank(&left.name).cmp(&get_rank(&right.name)));
+        objects.dedup_by(|left, right| left.name == right.name);
+        self.current = Some(OpenCheckpoint { number, names, objects });
+        Ok(())
+    }
+
+    fn verify_files(
+        &mut self,
+        context: &VerificationContext<'_>,
+        reader: &mut ObjectReader<'_>,
+    ) -> Result<(), StorageError> {
+        let Self { position, current, partial_hash, .. } = self;
+        let objects = &mut current.as_mut().expect("the checkpoint is open").objects;
+        let mut remaining_count = objects.len();
+        let result = reader.check_objects(objects.iter().rev(), partial_hash, |object, result| {
+            let repair = || object.upload_copy(context.chain.archive, context.checkpoint, 1, None);
+            position.record_result(context, result, repair)?;
+            position.result.size_bytes += object.size_bytes;
+            position.checked_name = Some(object.name.clone());
+            remaining_count -= 1;
+            Ok(())
+        });
+        objects.truncate(remaining_count);
+        if let Some(checkpoint) = current.take_if(|checkpoint| checkpoint.objects.is_empty()) {
+            position.result.object_count += 1;
+            position.checked_checkpoint = position.checkpoint_numbers.pop_front();
+            (position.checked_name, self.checked_names) = (None, Some(checkpoint.names));
+        }
+        result
     }
 }
 
@@ -273,7 +327,7 @@ mod tests {
     };
 
     use super::*;
-    use crate::batch::CheckpointRef;
+    use crate::{batch::CheckpointRef, reader::ReadAmount};
 
     #[test]
     fn a_deposed_leader_does_not_report_an_expired_object_as_damaged() {
@@ -294,11 +348,14 @@ mod tests {
                 checkpoint: &store.get_durable_checkpoint(),
                 registration: None,
                 shard_count: 1,
+                blob_digests: &[],
             };
             let last = BatchHeader { number, ..BatchHeader::default() };
-            let mut verifier = Verifier::new(last, &[]);
-            let result = verifier.verify_objects(&context, 1);
-            let damaged_count = verifier.result.damaged_objects.len();
+            let mut verifier = Verifier::new(PassPosition::new(last));
+            let (limit, total) = (ReadAmount::UNLIMITED, ReadAmount::default());
+            let mut reader = ObjectReader { chain, pacing: None, concurrency: 1, limit, total };
+            let result = verifier.verify_objects(&context, &mut reader);
+            let damaged_count = verifier.position.result.damaged_objects.len();
             assert_eq!((result.is_ok(), damaged_count), (is_damaged, is_damaged.into()));
         }
     }

@@ -1,6 +1,8 @@
 //! Schedules a leader's work on the backup apart from its batches. One job runs at a time, so no
-//! deletion overlaps a verification or a copy. Only the index is also updated during an upload or a copy.
+//! deletion overlaps a verification or a copy. Only the index is also updated during an upload, a
+//! copy or a verification.
 
+mod checks;
 #[cfg(test)]
 mod tests;
 mod worker;
@@ -11,7 +13,7 @@ use std::{
 };
 
 use tailfold_protocol::{
-    GroupId, LogIndex, MonotonicTime, Timestamp,
+    Digest, GroupId, LogIndex, MonotonicTime, Timestamp,
     backup::{BackupStatus, MAX_DAMAGED_OBJECT_COUNT, Verification},
 };
 use tailfold_storage::{GroupStore, StorageError};
@@ -22,6 +24,7 @@ use super::{
     BackupTick,
     batch::{BatchHeader, CheckpointRef},
     entry_buffer::EntryBuffer,
+    progress::CheckProgress,
 };
 
 /// A restore reads the batches of at most this period.
@@ -39,7 +42,7 @@ pub(super) struct Maintenance {
     /// `None` while `job` owns it.
     worker: Option<Worker>,
     job: Option<(Task, Receiver<JobResult>)>,
-    /// Updates the index while `job` uploads or copies files. `None` while `index_job` owns it.
+    /// Updates the index while `job` uploads, copies or verifies files. `None` while `index_job` owns it.
     index_worker: Option<Worker>,
     index_job: Option<Receiver<JobResult>>,
     /// The worker's report after its last job.
@@ -75,14 +78,15 @@ struct TaskState {
 }
 
 impl Maintenance {
-    pub fn new(now: MonotonicTime) -> Self {
+    /// `progress` is that of the earlier leaders.
+    pub fn new(now: MonotonicTime, progress: CheckProgress) -> Self {
         let guard = Arc::new(());
         Self {
-            worker: Some(Worker::new(Arc::downgrade(&guard))),
+            worker: Some(Worker::new(Arc::downgrade(&guard), progress.clone())),
             job: None,
             index_worker: None,
             index_job: None,
-            report: Report::default(),
+            report: Report { progress, ..Report::default() },
             _guard: guard,
             mark: None,
             is_checkpoint_requested: true,
@@ -94,6 +98,10 @@ impl Maintenance {
             scrubbed_at: now,
             tasks: Default::default(),
         }
+    }
+
+    pub fn get_progress(&self) -> &CheckProgress {
+        &self.report.progress
     }
 
     pub fn record_entries(&mut self, size_bytes: u64) {
@@ -111,8 +119,12 @@ impl Maintenance {
         Some(self.report.index?.restorable_period?.end)
     }
 
+    fn get_verified_time(&self) -> Option<Timestamp> {
+        Some(self.report.progress.verification.as_ref()?.started_at)
+    }
+
     pub fn request_verification(&mut self, time: Timestamp) {
-        let verified_time = self.report.verification.as_ref().map(|result| result.started_at);
+        let verified_time = self.get_verified_time();
         let times = self.verification_time.into_iter().chain([time]);
         self.verification_time = times.filter(|time| Some(*time) > verified_time).min();
     }
@@ -120,7 +132,7 @@ impl Maintenance {
     /// Adds to `result` what the earlier passes since `time` have repaired, which its own pass has
     /// therefore found intact.
     pub fn add_earlier_repairs(&self, result: &mut Verification, time: Timestamp) {
-        let repairs = self.report.repairs.iter();
+        let repairs = self.report.progress.repairs.iter();
         let earlier = repairs.filter(|(start, _)| (time..result.started_at).contains(start));
         result.damaged_objects.extend(earlier.map(|(_, object)| object.clone()));
         result.damaged_objects.truncate(MAX_DAMAGED_OBJECT_COUNT);
@@ -135,7 +147,7 @@ impl Maintenance {
     }
 
     pub fn complete_status(&self, status: &mut BackupStatus) {
-        let Report { index, periods, damaged_objects, verification, .. } = &self.report;
+        let Report { index, periods, progress, .. } = &self.report;
         if let Some((period, index)) = status.restorable_period.as_mut().zip(*index) {
             period.start = period.start.max(index.get_start_time());
             let earlier_periods = periods.iter().filter_map(|earlier| index.clip_period(*earlier));
@@ -145,17 +157,19 @@ impl Maintenance {
         let find_error = || self.tasks.iter().find_map(|task| task.error.clone());
         status.error = status.error.take().or_else(find_error);
         status.inherited_bytes = self.published_inherited_bytes.unwrap_or(status.inherited_bytes);
-        status.damaged_objects = damaged_objects.values().cloned().collect();
-        status.verification.clone_from(verification);
+        status.damaged_objects =
+            progress.damaged_objects.values().map(|(_, object)| object.clone()).collect();
+        status.verification.clone_from(&progress.verification);
     }
 
     /// `batch` is the last one in the archive. Returns the index of a checkpoint that is awaited.
+    /// `stored_blobs` is `None` until this leader has seen to it that the archive has them.
     pub fn tick(
         &mut self,
         tick: &BackupTick<'_>,
         store: &GroupStore,
         batch: BatchHeader,
-        buffer: &EntryBuffer,
+        (buffer, stored_blobs): (&EntryBuffer, Option<&Arc<[Digest]>>),
     ) -> Option<LogIndex> {
         let config = store.get_storage().get_config();
         let restore_window = config.restore_window.max(tick.restore_window).min(tick.audit_horizon);
@@ -190,14 +204,19 @@ impl Maintenance {
         let awaited_index =
             self.mark.map(|mark| mark.min_index).filter(|index| store.get_durable_index() < *index);
         if self.job.is_none() || self.index_worker.is_some() {
+            // The metadata group names the blobs of all.
+            let is_metadata = store.get_group() == GroupId::METADATA;
+            let blob_digests =
+                if is_metadata { stored_blobs.cloned() } else { Some(Arc::default()) };
             let is_ready = |task: &Task| {
                 (self.job.is_none() || *task == Task::UpdateIndex)
                     && tick.now.monotonic >= self.tasks[*task as usize].not_before
                     && match task {
                         Task::UploadCheckpoint => self.mark.is_some() && awaited_index.is_none(),
+                        Task::Verify | Task::Scrub if blob_digests.is_none() => false,
                         task => self.has_work(
                             *task,
-                            batch,
+                            (batch, restore_window),
                             self.scrubbed_at + config.scrub_interval <= tick.now.monotonic,
                             store.get_storage().get_sources().is_some(),
                         ),
@@ -207,14 +226,9 @@ impl Maintenance {
                 let arguments = JobArguments {
                     batch,
                     shard_count: tick.shard_count,
-                    registration: tick
-                        .registration
-                        .filter(|_| store.get_group() == GroupId::METADATA)
-                        .cloned(),
-                    blob_digests: match store.get_group() {
-                        GroupId::METADATA => tick.blob_digests.clone(),
-                        _ => Arc::default(),
-                    },
+                    registration: tick.registration.filter(|_| is_metadata).cloned(),
+                    blob_digests: blob_digests.unwrap_or_default(),
+                    override_count: tick.override_count,
                     restore_window,
                     first_batch: self.mark.map_or(0, |mark| mark.batch_number),
                     verification_time: self.verification_time.unwrap_or_default(),
@@ -227,7 +241,10 @@ impl Maintenance {
 
     fn start_job(&mut self, store: &GroupStore, task: Task, arguments: JobArguments) {
         let mut worker = self.worker.take().or(self.index_worker.take()).expect("a worker is idle");
-        if matches!(task, Task::UploadCheckpoint | Task::CopyObjects) {
+        if matches!(
+            task,
+            Task::UploadCheckpoint | Task::CopyObjects | Task::Verify | Task::ScrubBatches
+        ) {
             self.index_worker.insert(Worker::default()).copy_index_state(&worker);
         }
         let receiver = JobContext::spawn_job(store, move |context| {
@@ -243,13 +260,12 @@ impl Maintenance {
     fn has_work(
         &self,
         task: Task,
-        batch: BatchHeader,
+        (batch, restore_window): (BatchHeader, Duration),
         is_scrub_due: bool,
         is_restored: bool,
     ) -> bool {
         let (report, Some(checkpoint)) = (&self.report, batch.checkpoint) else { return false };
         let Some(index) = report.index else { return task == Task::UpdateIndex };
-        let verified_time = report.verification.as_ref().map(|result| result.started_at);
         match task {
             Task::UploadCheckpoint => false,
             Task::UpdateIndex => {
@@ -266,10 +282,16 @@ impl Maintenance {
                 false
             }
             Task::Verify => {
-                self.verification_time > verified_time
+                self.verification_time > self.get_verified_time()
                     && self.verification_time <= batch.restorable_period.map(|period| period.end)
             }
-            Task::Scrub => report.is_verifying || is_scrub_due,
+            // The other half of the window is the reserve for outages and for the tasks before this one.
+            Task::ScrubBatches => {
+                report.progress.scrubbed_batch_count <= batch.number
+                    && batch.time.duration_since(report.progress.scrubbed_time)
+                        >= restore_window / 2
+            }
+            Task::Scrub => report.progress.pass.is_some() || is_scrub_due,
         }
     }
 

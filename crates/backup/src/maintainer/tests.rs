@@ -64,7 +64,7 @@ impl Leader {
         let (store, _) =
             GroupStore::open(storage, path, GroupId(0), executor.clone(), 0, &mut |_, _| Ok(()))
                 .unwrap();
-        let maintenance = Maintenance::new(MonotonicTime::default());
+        let maintenance = Maintenance::new(MonotonicTime::default(), CheckProgress::default());
         let mut leader = Self { maintenance, store, executor };
         assert_eq!(leader.run_jobs(1), Some(Timestamp(1)));
         leader
@@ -91,7 +91,7 @@ impl Leader {
             is_leader_failing: false,
             are_followers_current: true,
         };
-        self.maintenance.tick(&tick, &self.store, batch, &EntryBuffer::default());
+        self.maintenance.tick(&tick, &self.store, batch, (&EntryBuffer::default(), None));
         self.executor.take_job().map(|(_, job)| job)
     }
 
@@ -144,7 +144,7 @@ fn a_later_request_does_not_postpone_the_verification_of_an_earlier_one() {
             leader.maintenance.request_verification(requested_time);
         }
         leader.run_jobs(number);
-        let result = leader.maintenance.report.verification.as_ref();
+        let result = leader.maintenance.report.progress.verification.as_ref();
         assert_eq!(result.map(|result| result.started_at), Some(time));
     }
 }

@@ -1,7 +1,8 @@
 //! The jobs of a leader's backup, and the state that passes from each to the next.
 
 use std::{
-    collections::{BTreeMap, BTreeSet},
+    collections::BTreeSet,
+    convert::Infallible,
     sync::{
         Arc, Weak,
         mpsc::{Receiver, sync_channel},
@@ -11,28 +12,35 @@ use std::{
 
 use tailfold_protocol::{
     Digest, Timestamp,
-    backup::{DamagedObject, MAX_DAMAGED_OBJECT_COUNT, Period, Verification},
+    backup::{DamagedObject, Period},
     machine::JobClass,
 };
-use tailfold_storage::{Archive, DurableCheckpoint, GroupStore, Storage, StorageError};
+use tailfold_storage::{
+    Archive, DurableCheckpoint, GroupStore, Storage, StorageError, map_concurrently,
+};
 
+use super::checks::Checker;
 use crate::{
     Registration,
     batch::{BatchHeader, CheckpointRef},
     chain::{Chain, Index},
     checkpoint::{CheckpointUpload, FileObject, sum_inherited_bytes},
-    verifier::{VerificationContext, Verifier},
+    inherited::InheritedCopy,
+    progress::CheckProgress,
+    reader::SharedPacing,
 };
 
-/// A job that copies or verifies ends after this much, so that a due checkpoint can follow.
-const BYTES_PER_JOB: u64 = 64 << 20;
+/// The reads that a group has in flight. At 30 ms and 90 MB/s for each, they transfer 870 MB/s.
+const MAX_CONCURRENCY: usize = 16;
+/// A job copies this many objects at once and then ends, so that a due checkpoint can follow.
+const COPIES_PER_JOB: usize = 8;
 const MAX_EXPIRY_INTERVAL: Duration = Duration::from_secs(10 * 60);
 const EXPIRIES_PER_WINDOW: u32 = 8;
 
 /// What every job of the backup takes from the store.
 pub(crate) struct JobContext {
     /// As of the job's start.
-    checkpoint: DurableCheckpoint,
+    pub(super) checkpoint: DurableCheckpoint,
     /// Refuses changes after a mount, so they apply only to the volume that the job has checked.
     pinned_archive: Option<Arc<dyn Archive>>,
 }
@@ -84,17 +92,19 @@ pub(super) enum Task {
     DeleteObjects,
     Verify,
     CopyObjects,
+    ScrubBatches,
     Scrub,
 }
 
 impl Task {
     /// In order of priority.
-    pub const ALL: [Self; 6] = [
+    pub const ALL: [Self; 7] = [
         Self::UpdateIndex,
         Self::UploadCheckpoint,
         Self::DeleteObjects,
         Self::Verify,
         Self::CopyObjects,
+        Self::ScrubBatches,
         Self::Scrub,
     ];
 }
@@ -108,6 +118,8 @@ pub(super) struct JobArguments {
     /// The stored blobs that this group verifies. The metadata group names those of all.
     pub blob_digests: Arc<[Digest]>,
     pub restore_window: Duration,
+    /// Of the leader's membership.
+    pub override_count: u32,
     /// For [`CheckpointRef::first_batch`].
     pub first_batch: u64,
     /// A pass that started earlier does not satisfy `Task::Verify`.
@@ -122,12 +134,7 @@ pub(super) struct Report {
     pub periods: Vec<Period>,
     /// `None` before this leader's first checkpoint.
     pub inherited_bytes: Option<u64>,
-    /// The objects that are not repaired, by name.
-    pub damaged_objects: BTreeMap<String, DamagedObject>,
-    pub verification: Option<Verification>,
-    /// The latest objects that complete passes have repaired, after the start time of each pass.
-    pub repairs: Vec<(Timestamp, DamagedObject)>,
-    pub is_verifying: bool,
+    pub progress: CheckProgress,
     /// These two are reported once.
     pub uploaded_checkpoint: Option<CheckpointRef>,
     pub needs_checkpoint: bool,
@@ -144,24 +151,28 @@ pub(super) struct Worker {
     deleted_names: BTreeSet<String>,
     /// The time of the last search for expired checkpoints.
     expiry_time: Timestamp,
-    verifier: Option<Verifier>,
-    /// The start of the latest pass that satisfies a request, which a later request must not restart.
-    requested_pass_time: Option<Timestamp>,
+    checker: Checker,
+    /// Each halves the requests in flight, which time out if too many share a slow link.
+    failure_count: u32,
 }
 
 impl Worker {
-    pub fn new(guard: Weak<()>) -> Self {
-        Self { guard, ..Self::default() }
+    pub fn new(guard: Weak<()>, progress: CheckProgress) -> Self {
+        Self { guard, checker: Checker::new(progress), ..Self::default() }
     }
 
-    /// Copies all that `Task::UpdateIndex` uses. Uploads and copies of files change none of it.
+    /// Copies all that `Task::UpdateIndex` uses. Uploads, copies and checks change none of it.
     pub fn copy_index_state(&mut self, source: &Self) {
         (self.report.index, self.expiry_time) = (source.report.index, source.expiry_time);
         self.report.periods.clone_from(&source.report.periods);
     }
 
     pub fn take_report(&mut self) -> Report {
-        let report = self.report.clone();
+        let report = Report {
+            progress: self.checker.get_progress(),
+            needs_checkpoint: self.report.needs_checkpoint | self.checker.take_checkpoint_request(),
+            ..self.report.clone()
+        };
         (self.report.uploaded_checkpoint, self.report.needs_checkpoint) = (None, false);
         report
     }
@@ -177,11 +188,7 @@ impl Worker {
             context.get_storage().verify_archive()?;
         }
         context.verify_batch(arguments.batch)?;
-        if task == Task::Scrub {
-            let read_bytes = self.verify_objects(context, arguments, 1)?;
-            let rate = context.get_storage().get_config().scrub_bytes_per_second.max(1);
-            return Ok(Duration::from_secs_f64(read_bytes as f64 / rate as f64));
-        }
+        let concurrency = MAX_CONCURRENCY >> self.failure_count;
         match task {
             Task::UpdateIndex => self.update_index(context, arguments)?,
             Task::UploadCheckpoint => self.upload_checkpoint(context, arguments)?,
@@ -192,20 +199,25 @@ impl Worker {
                 let index = *index;
                 self.write_index(context, arguments.batch, index)?;
             }
-            Task::CopyObjects => self.copy_objects(context)?,
-            Task::Verify | Task::Scrub => {
-                self.verifier.take_if(|pass| {
-                    let time = pass.result.started_at;
-                    time < arguments.verification_time && Some(time) != self.requested_pass_time
-                });
-                let pass = self
-                    .verifier
-                    .get_or_insert_with(|| Verifier::new(arguments.batch, &arguments.blob_digests));
-                self.requested_pass_time = Some(pass.result.started_at);
-                self.verify_objects(context, arguments, BYTES_PER_JOB)?;
+            Task::CopyObjects => {
+                let result = self.copy_objects(context, arguments, concurrency);
+                self.count_failure(result)?;
+            }
+            Task::Verify | Task::ScrubBatches | Task::Scrub => {
+                let index = self.report.index.expect("a check starts after the index is written");
+                let result = self.checker.run_task(task, context, (arguments, &index), concurrency);
+                return self.count_failure(result);
             }
         }
         Ok(Duration::ZERO)
+    }
+
+    fn count_failure<T>(&mut self, result: Result<T, StorageError>) -> Result<T, StorageError> {
+        self.failure_count = match result {
+            Ok(_) => self.failure_count.saturating_sub(1),
+            Err(_) => MAX_CONCURRENCY.ilog2().min(self.failure_count + 1),
+        };
+        result
     }
 
     fn upload_checkpoint(
@@ -275,67 +287,43 @@ impl Worker {
     }
 
     /// Copies inherited objects to this cluster's archive, the newest first.
-    fn copy_objects(&mut self, context: &JobContext) -> Result<(), StorageError> {
-        let (archive, mut copied_bytes) = (context.get_chain().archive, 0);
-        while copied_bytes < BYTES_PER_JOB
-            && let Some(object) = self.inherited_objects.last()
-        {
-            // An earlier leader can have copied it. One that the source has lost stays missing, which
-            // every verification reports.
-            if !archive.has_object(&object.name)?
-                && !object.upload_copy(archive, &context.checkpoint)?
-                && context.get_storage().get_sources().is_none()
-            {
-                let cause = "only the source of the restore has it, and the leader's node.toml lacks \
-                             the table [restore]; copy that from another log node, and restart the leader";
-                return Err(StorageError::new_unavailable(&object.name, cause));
-            }
-            copied_bytes += object.size_bytes;
-            self.copied_names.extend(self.inherited_objects.pop().map(|object| object.name));
-        }
-        self.report.inherited_bytes = Some(sum_inherited_bytes(&self.inherited_objects));
-        // The next checkpoint is the first that does not depend on the source.
-        self.report.needs_checkpoint = self.inherited_objects.is_empty();
-        Ok(())
-    }
-
-    /// Starts or continues a pass, and returns the bytes read.
-    fn verify_objects(
+    fn copy_objects(
         &mut self,
         context: &JobContext,
         arguments: &JobArguments,
-        min_bytes: u64,
-    ) -> Result<u64, StorageError> {
-        let report = &mut self.report;
-        let index = &report.index.expect("a pass starts after the index is written");
-        let verifier = self
-            .verifier
-            .get_or_insert_with(|| Verifier::new(arguments.batch, &arguments.blob_digests));
-        let context = VerificationContext {
-            chain: context.get_chain(),
-            index,
-            checkpoint: &context.checkpoint,
-            registration: arguments.registration.as_deref(),
-            shard_count: arguments.shard_count,
-        };
-        let read_bytes = verifier.verify_objects(&context, min_bytes)?;
-        report.needs_checkpoint = std::mem::take(&mut verifier.needs_checkpoint);
-        report.is_verifying = !verifier.is_complete(index);
-        if !report.is_verifying {
-            report.damaged_objects.clear();
+        concurrency: usize,
+    ) -> Result<(), StorageError> {
+        let (chain, pacing) = (context.get_chain(), &SharedPacing::new(context.get_storage()));
+        let start = self.inherited_objects.len().saturating_sub(COPIES_PER_JOB.min(concurrency));
+        let objects: Vec<_> = self.inherited_objects[start..].iter().rev().collect();
+        let concurrency = concurrency / objects.len().max(1);
+        let copy = InheritedCopy { chain, checkpoint: &context.checkpoint, pacing, concurrency };
+        let thread_count = chain.archive.limit_concurrency(objects.len());
+        let Ok(results) = map_concurrently(thread_count, &objects, |object| {
+            Ok::<_, Infallible>((object.name.clone(), copy.copy_object(object)))
+        });
+        let (mut finished_names, mut job_result) = (BTreeSet::new(), Ok(()));
+        for (name, result) in results {
+            match result {
+                Ok(true) => {}
+                // It stays missing. Its report must outlast this leader once no checkpoint awaits it.
+                Ok(false) => {
+                    let reason = "the source of the restore has no intact copy".into();
+                    let object = DamagedObject { name: name.clone(), reason, is_repaired: false };
+                    self.checker.store_damage(context, arguments, object)?;
+                }
+                Err(error) => {
+                    job_result = Err(error);
+                    continue;
+                }
+            }
+            finished_names.insert(name);
         }
-        let unrepaired =
-            verifier.result.damaged_objects.iter().filter(|object| !object.is_repaired);
-        report
-            .damaged_objects
-            .extend(unrepaired.map(|object| (object.name.clone(), object.clone())));
-        if !report.is_verifying {
-            let Verification { started_at, damaged_objects, .. } = &verifier.result;
-            let repaired = damaged_objects.iter().filter(|object| object.is_repaired);
-            report.repairs.splice(..0, repaired.map(|object| (*started_at, object.clone())));
-            report.repairs.truncate(MAX_DAMAGED_OBJECT_COUNT);
-            report.verification = self.verifier.take().map(|verifier| verifier.result);
-        }
-        Ok(read_bytes)
+        self.inherited_objects.retain(|object| !finished_names.contains(&object.name));
+        self.copied_names.append(&mut finished_names);
+        self.report.inherited_bytes = Some(sum_inherited_bytes(&self.inherited_objects));
+        // The next checkpoint is the first that does not depend on the source.
+        self.report.needs_checkpoint = self.inherited_objects.is_empty();
+        job_result
     }
 }
