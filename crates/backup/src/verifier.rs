@@ -318,45 +318,4 @@ impl Verifier {
 }
 
 #[cfg(test)]
-mod tests {
-    use std::sync::Arc;
-
-    use tailfold_protocol::{GroupId, Timestamp};
-    use tailfold_storage::{
-        GroupStore, ManualExecutor, MemoryArchive, Storage, StoreConfig, fs::MemoryFileSystem,
-    };
-
-    use super::*;
-    use crate::{batch::CheckpointRef, reader::ReadAmount};
-
-    #[test]
-    fn a_deposed_leader_does_not_report_an_expired_object_as_damaged() {
-        let storage = Storage::new(StoreConfig::default(), Arc::new(MemoryFileSystem::new()));
-        let (path, group, executor) = ("/shard".as_ref(), GroupId(0), ManualExecutor::new());
-        let (store, _) =
-            GroupStore::open(&storage, path, group, executor, 0, &mut |_, _| Ok(())).unwrap();
-        let archive = MemoryArchive::default();
-        let chain = Chain { archive: &archive, group };
-        let oldest = CheckpointRef { number: 5, time: Timestamp(500), first_batch: 5 };
-        let current = Index { oldest_checkpoint: Some(oldest), ..Index::default() };
-        chain.write_index(&current).unwrap();
-        // The archive has no batch.
-        for (index, number, is_damaged) in [(Index::default(), 4, false), (current, 5, true)] {
-            let context = VerificationContext {
-                chain,
-                index: &index,
-                checkpoint: &store.get_durable_checkpoint(),
-                registration: None,
-                shard_count: 1,
-                blob_digests: &[],
-            };
-            let last = BatchHeader { number, ..BatchHeader::default() };
-            let mut verifier = Verifier::new(PassPosition::new(last));
-            let (limit, total) = (ReadAmount::UNLIMITED, ReadAmount::default());
-            let mut reader = ObjectReader { chain, pacing: None, concurrency: 1, limit, total };
-            let result = verifier.verify_objects(&context, &mut reader);
-            let damaged_count = verifier.position.result.damaged_objects.len();
-            assert_eq!((result.is_ok(), damaged_count), (is_damaged, is_damaged.into()));
-        }
-    }
-}
+mod tests;

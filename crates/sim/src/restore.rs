@@ -11,6 +11,8 @@ mod added_archive_tests;
 mod archive_tests;
 mod points;
 mod status;
+#[cfg(test)]
+mod verification_tests;
 
 use std::{collections::BTreeMap, time::Duration};
 
@@ -259,8 +261,9 @@ impl Simulation {
         self.require_convergence()
     }
 
-    /// Follows the manual: nothing is left to copy, and `backup verify` succeeds.
+    /// Deletes the source as soon as nothing is left to copy, and then requires an intact backup.
     fn delete_source(&mut self) -> Result<(), Violation> {
+        self.restart_log_node_sometimes("restarts during the copy")?;
         let deadline = self.world.scheduler.now + 2 * MAX_STALL;
         while let backup = self.request_backup(BackupRequest::GetStatus)?
             && let inherited_bytes =
@@ -276,9 +279,25 @@ impl Simulation {
             );
             self.run_for(POLL_INTERVAL)?;
         }
-        self.verify_backup()?;
         self.get_bucket().delete_sources();
-        Ok(())
+        let time = self.start_verification()?;
+        self.restart_log_node_sometimes("restarts during a verification")?;
+        self.wait_for_verification(time).map(drop)
+    }
+
+    /// Does nothing while a log node is down.
+    fn restart_log_node_sometimes(&mut self, event: &'static str) -> Result<(), Violation> {
+        let nodes = self.world.list_nodes(Role::Log);
+        if nodes.iter().any(|node| self.world.get_host(*node).process.is_none())
+            || !self.draw_event(event, 0.5)
+        {
+            return Ok(());
+        }
+        let duration = self.world.scheduler.draw_duration(POLL_INTERVAL / 10, 5 * POLL_INTERVAL);
+        self.run_for(duration)?;
+        let node = self.world.scheduler.draw_item(&nodes);
+        self.world.kill_process(node);
+        self.start_node(node)
     }
 
     /// Of the replicas that answer.

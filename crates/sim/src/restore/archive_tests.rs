@@ -17,7 +17,7 @@ use crate::{
     world::{Bucket, DATA_DIRECTORY, Objects, Scheduler},
 };
 
-const SHARD: GroupId = GroupId(0);
+pub(super) const SHARD: GroupId = GroupId(0);
 
 fn generate_profile(scheduler: &mut Scheduler) -> Profile {
     Profile {
@@ -34,7 +34,7 @@ fn generate_profile(scheduler: &mut Scheduler) -> Profile {
 }
 
 /// Starts three log nodes with continuous traffic, and an archive that does not fail.
-fn start_simulation(configure: impl FnOnce(&mut StoreConfig)) -> Simulation {
+pub(super) fn start_simulation(configure: impl FnOnce(&mut StoreConfig)) -> Simulation {
     let mut scheduler = Scheduler::new(0);
     let profile = generate_profile(&mut scheduler);
     let mut simulation = Simulation::start(profile, scheduler).unwrap();
@@ -58,7 +58,7 @@ impl Simulation {
         nodes.into_iter().for_each(|node| self.start_node(node).unwrap());
     }
 
-    fn find_leading_node(&self, group: GroupId) -> NodeId {
+    pub(super) fn find_leading_node(&self, group: GroupId) -> NodeId {
         self.world.monitor.find_leader(group).unwrap().get_node()
     }
 
@@ -110,7 +110,7 @@ fn replace_objects(bucket: &Bucket, objects: Objects) {
 }
 
 /// Returns the names of the batches of [`SHARD`], newest first.
-fn list_batch_names(bucket: &Bucket) -> Vec<String> {
+pub(super) fn list_batch_names(bucket: &Bucket) -> Vec<String> {
     let names = bucket.copy_objects().into_keys().rev();
     names.filter(|name| name.contains("shard-0/batches/")).collect()
 }
@@ -189,9 +189,17 @@ fn a_restore_reaches_the_times_before_lost_batches_and_omits_none_silently() {
     simulation.wait_for_backup();
     let bucket = Bucket::new(simulation.get_bucket().copy_objects(), 0);
     let names = list_batch_names(&bucket);
+    let latest_time = prepare_restore(&bucket, None).unwrap().config.time;
     for name in &names[..names.len() - intact_count] {
         bucket.apply_change((name.clone(), Some(Default::default())));
-        let error = prepare_restore(&bucket, None).unwrap_err().to_string();
+        let result = prepare_restore(&bucket, None);
+        // No restore needs the last batch if another group's backup ends before it starts.
+        if *name == names[0]
+            && result.as_ref().is_ok_and(|restore| restore.config.time == latest_time)
+        {
+            continue;
+        }
+        let error = result.unwrap_err().to_string();
         assert!(error.contains(name.split_once('/').unwrap().1), "{error}");
         assert!(error.contains("--restore-time"), "{error}");
     }

@@ -66,8 +66,21 @@ impl Simulation {
 
     /// Like `tailfold backup verify`. Returns the time that the backup has passed, and its status.
     pub(super) fn verify_backup(&mut self) -> Result<(Timestamp, ClusterBackup), Violation> {
+        let time = self.start_verification()?;
+        Ok((time, self.wait_for_verification(time)?))
+    }
+
+    /// Returns the time of the request.
+    pub(super) fn start_verification(&mut self) -> Result<Timestamp, Violation> {
         let time =
             Timestamp(self.request_backup(BackupRequest::GetStatus)?.get_latest_time().0 + 1);
+        self.request_backup(BackupRequest::Verify { time }).map(|_| time)
+    }
+
+    pub(super) fn wait_for_verification(
+        &mut self,
+        time: Timestamp,
+    ) -> Result<ClusterBackup, Violation> {
         let deadline = self.world.scheduler.now + 2 * MAX_STALL;
         loop {
             let backup = self.request_backup(BackupRequest::Verify { time })?;
@@ -78,7 +91,7 @@ impl Simulation {
             if backup.get_restorable_period().is_some_and(|period| period.end >= time)
                 && results.filter(|result| result.started_at >= time).count() == backup.groups.len()
             {
-                return Ok((time, backup));
+                return Ok(backup);
             }
             let now = self.world.scheduler.now;
             ensure!(now < deadline, Liveness, "the backup does not reach {time}: {backup:?}");

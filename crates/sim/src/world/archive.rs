@@ -3,6 +3,7 @@
 
 use std::{
     collections::{BTreeMap, BTreeSet},
+    hash::{DefaultHasher, Hash, Hasher},
     io,
     ops::Range,
     sync::{Arc, Mutex, MutexGuard},
@@ -13,8 +14,8 @@ use rand::{RngExt, SeedableRng, rngs::Xoshiro256PlusPlus};
 use tailfold_backup::{NodeArchives, Registration};
 use tailfold_protocol::{NodeId, archive::ArchiveConfig};
 use tailfold_storage::{
-    Archive, ArchiveOpener, MemoryArchive, ObjectUpdate, Storage, StorageError,
-    fs::MemoryFileSystem,
+    Archive, ArchiveLocation, ArchiveOpener, MemoryArchive, ObjectUpdate, PartChecksums, Storage,
+    StorageError, fs::MemoryFileSystem,
 };
 
 use super::{DATA_DIRECTORY, ProcessConfig};
@@ -53,6 +54,8 @@ struct BucketState {
     store: MemoryArchive,
     faults: Mutex<BucketFaults>,
     changes: Mutex<Vec<ObjectChange>>,
+    /// The size of what the nodes have read of each object.
+    read_bytes: Mutex<BTreeMap<String, usize>>,
 }
 
 /// The bucket, as one cluster uses it. Cheap to clone.
@@ -91,6 +94,12 @@ impl Bucket {
 
     pub fn take_changes(&self) -> Vec<ObjectChange> {
         std::mem::take(&mut self.state.changes.lock().expect("no holder panics"))
+    }
+
+    /// Returns the size of what was read of each object since the last call.
+    #[cfg(test)]
+    pub fn take_read_bytes(&self) -> BTreeMap<String, usize> {
+        std::mem::take(&mut self.state.read_bytes.lock().expect("no holder panics"))
     }
 
     pub fn apply_change(&self, (name, content): ObjectChange) {
@@ -155,6 +164,12 @@ struct PrefixArchive {
     bucket: Bucket,
     prefix: String,
     is_source: bool,
+}
+
+fn compute_hash(value: impl Hash) -> u64 {
+    let mut hasher = DefaultHasher::new();
+    value.hash(&mut hasher);
+    hasher.finish()
 }
 
 fn fail_if(is_failing: bool) -> io::Result<()> {
@@ -232,7 +247,51 @@ impl Archive for PrefixArchive {
             *reads = reads.start.saturating_sub(1)..reads.end.saturating_sub(1);
         }
         fail_if(is_failing)?;
-        self.bucket.state.store.read_range(&format!("{}/{name}", self.prefix), range)
+        let (name, state) = (format!("{}/{name}", self.prefix), &self.bucket.state);
+        let content = state.store.read_range(&name, range)?;
+        *state.read_bytes.lock().expect("no holder panics").entry(name).or_default() +=
+            content.len();
+        Ok(content)
+    }
+
+    fn get_location(&self) -> Option<ArchiveLocation> {
+        Some(ArchiveLocation { store: "simulation".into(), path: self.prefix.clone() })
+    }
+
+    /// Refuses a quarter of the names, and silently damages the copies of another quarter.
+    fn copy_object(
+        &self,
+        source: &ArchiveLocation,
+        name: &str,
+        _: u64,
+        _: usize,
+    ) -> io::Result<bool> {
+        let content =
+            self.bucket.state.store.objects.lock().get(&format!("{}/{name}", source.path)).cloned();
+        let outcome = compute_hash(name) % 4;
+        let Some(mut content) = content.filter(|_| outcome != 0).map(Vec::from) else {
+            return Ok(false);
+        };
+        content.iter_mut().take(usize::from(outcome == 1)).for_each(|byte| *byte ^= 1);
+        fail_if(self.bucket.lock_faults().failing_source_reads.contains(&0))?;
+        self.put_object(name, &mut [Ok(content.into())].into_iter()).map(|()| true)
+    }
+
+    /// Has the checksums of half of the names.
+    fn read_part_checksums(
+        &self,
+        name: &str,
+        size_bytes: u64,
+    ) -> io::Result<Option<PartChecksums>> {
+        fail_if(self.is_unreadable())?;
+        let content =
+            self.bucket.state.store.objects.lock().get(&format!("{}/{name}", self.prefix)).cloned();
+        let has_checksums =
+            |content: &Bytes| content.len() as u64 == size_bytes && compute_hash(name) % 8 < 4;
+        let checksum =
+            content.filter(has_checksums).map(|content| compute_hash(content).to_string());
+        Ok(checksum
+            .map(|checksum| PartChecksums { sha256: Some(checksum.clone()), entity_tag: checksum }))
     }
 
     fn read_entity_tag(&self, name: &str) -> io::Result<String> {

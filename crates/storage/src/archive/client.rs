@@ -534,6 +534,68 @@ mod tests {
         }
     }
 
+    /// Returns whether the checksums prove the copy of a small object, and that of one with three parts.
+    fn check_copies(source: &ArchiveConfig, target: &ArchiveConfig, prefix: &str) -> [bool; 2] {
+        let source =
+            Arc::new(ObjectStoreArchive::new(source, &format!("{prefix}-source")).unwrap());
+        let target = ObjectStoreArchive::new(target, &format!("{prefix}-target")).unwrap();
+        let sources = crate::Sources::new(
+            Default::default(),
+            vec![crate::SourceArchive::new(source.clone())],
+        );
+        let file_system = Arc::new(crate::fs::MemoryFileSystem::new());
+        let storage = crate::Storage::new(Default::default(), file_system).with_sources(sources);
+        [1000, 2 * PART_SIZE_BYTES + 1000].map(|size_bytes| {
+            let name = format!("shard-0/{size_bytes}.segment");
+            let object = (name.as_str(), size_bytes as u64);
+            let put_content = |archive: &dyn Archive, content: &Bytes| {
+                let mut pieces = content.chunks(1 << 20).map(|piece| Ok(content.slice_ref(piece)));
+                archive.put_object(&name, &mut pieces).unwrap();
+            };
+            assert!(
+                !storage.copy_within_store(&target, object, 4).unwrap(),
+                "the source is missing"
+            );
+            let content = Bytes::from_iter((0..size_bytes).map(|index| (index % 251) as u8));
+            put_content(&*source, &content);
+            put_content(&target, &vec![0; size_bytes].into());
+            assert!(!storage.has_matching_checksums(&target, object).unwrap());
+
+            assert!(storage.copy_within_store(&target, object, 4).unwrap());
+            assert!(target.read_range(&name, 0..object.1).unwrap() == content);
+            storage.has_matching_checksums(&target, object).unwrap()
+        })
+    }
+
+    #[test]
+    fn copies_between_directories() {
+        let directories = [(); 2].map(|()| tempfile::tempdir().unwrap());
+        let [source, target] = directories.each_ref().map(|directory| ArchiveConfig {
+            url: format!("file://{}", directory.path().display()),
+            ..ArchiveConfig::default()
+        });
+        assert_eq!(check_copies(&source, &target, "copies"), [false, false]);
+    }
+
+    #[test]
+    #[ignore = "needs an S3 server; run it through scripts/with-minio"]
+    fn s3_copies_between_buckets_with_object_lock_and_a_kms_key() {
+        let get_variable = |name| std::env::var(name).expect(name);
+        let [plain, locked] =
+            ["TAILFOLD_TEST_S3_URL", "TAILFOLD_TEST_S3_LOCKED_URL"].map(|name| ArchiveConfig {
+                url: format!("{}/a b+c", get_variable(name)),
+                endpoint: Some(get_variable("TAILFOLD_TEST_S3_ENDPOINT")),
+                ..ArchiveConfig::default()
+            });
+        let kms_key_id = Some(get_variable("TAILFOLD_TEST_KMS_KEY_ID"));
+        let encrypted = ArchiveConfig { kms_key_id, ..locked.clone() };
+        assert_eq!(check_copies(&plain, &plain, "plain"), [false, true]);
+        assert_eq!(check_copies(&plain, &locked, "locked"), [false, true]);
+        // MinIO computes no SHA-256 of a copied part, and the entity tag of an encrypted one is no MD5.
+        assert_eq!(check_copies(&plain, &encrypted, "encrypted"), [false, false]);
+        assert_eq!(check_copies(&encrypted, &encrypted, "both-encrypted"), [false, false]);
+    }
+
     #[test]
     #[ignore = "needs an S3 server; run it through scripts/with-minio"]
     fn encrypts_every_kind_of_upload_to_s3_with_the_configured_key() {
