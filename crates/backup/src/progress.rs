@@ -45,9 +45,10 @@ impl CheckProgress {
         Self { damaged_objects: self.damaged_objects, ..Self::default() }
     }
 
+    /// An object keeps its first reason, which can be the only evidence that it needs the source.
     pub fn record_damage(&mut self, time: Timestamp, object: DamagedObject) {
         if !object.is_repaired {
-            self.damaged_objects.insert(object.name.clone(), (time, object));
+            self.damaged_objects.entry(object.name.clone()).or_insert((time, object)).0 = time;
         }
         if self.damaged_objects.len() > MAX_DAMAGED_OBJECT_COUNT {
             self.damaged_objects.pop_first();

@@ -68,7 +68,7 @@ pub struct BackupStatus {
     pub inherited_bytes: u64,
     /// What scrubs and verifications have found, apart from what they repaired.
     pub damaged_objects: Vec<DamagedObject>,
-    /// This leader's latest complete verification.
+    /// The latest complete verification.
     pub verification: Option<Verification>,
     /// The restorable periods before `restorable_period`, oldest first. An outage follows each.
     #[serde(default, with = "crate::version::since_v3")]
@@ -87,6 +87,9 @@ pub struct BackupStatus {
 /// The [`BackupStatus::error`] of a leader whose archive has a batch with a higher override count.
 pub const REPLACED_HISTORY_ERROR: &str =
     "an override has replaced this leader's history in the archive";
+
+/// The [`DamagedObject::reason`] of an inherited object that could not be copied.
+pub const LOST_IN_SOURCE_REASON: &str = "the source of the restore has no intact copy";
 
 /// A log node's access to the archive.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]

@@ -9,7 +9,7 @@ use serde::Serialize;
 use tailfold_client::{ClusterBackup, ClusterStatus};
 use tailfold_protocol::{
     Error,
-    backup::{DamagedObject, Period, REPLACED_HISTORY_ERROR},
+    backup::{BackupStatus, DamagedObject, LOST_IN_SOURCE_REASON, Period, REPLACED_HISTORY_ERROR},
 };
 use utoipa::ToSchema;
 
@@ -166,10 +166,15 @@ pub(super) fn needs_restore_source(
     backup: &Result<Option<ClusterBackup>, Error>,
 ) -> bool {
     let is_backup_independent = backup.as_ref().is_ok_and(|backup| {
-        let mut groups = backup.iter().flat_map(|backup| backup.groups.values());
-        groups.all(|group| group.inherited_bytes == 0)
+        backup.iter().flat_map(|backup| backup.groups.values()).all(has_copied_source)
     });
     is_restored(status) && !(is_backup_independent && count_remote_files(status) == Some(0))
+}
+
+/// An earlier version in the source can still replace an object that could not be copied.
+fn has_copied_source(group: &BackupStatus) -> bool {
+    group.inherited_bytes == 0
+        && group.damaged_objects.iter().all(|object| object.reason != LOST_IN_SOURCE_REASON)
 }
 
 fn is_restored(status: &ClusterStatus) -> bool {
@@ -193,7 +198,7 @@ pub(super) fn diagnose_source(status: &ClusterStatus) -> Option<Problem> {
 
 #[cfg(test)]
 mod tests {
-    use tailfold_protocol::{GroupId, Timestamp, backup::BackupStatus};
+    use tailfold_protocol::{GroupId, Timestamp};
 
     use super::*;
 

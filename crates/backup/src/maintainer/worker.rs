@@ -12,7 +12,7 @@ use std::{
 
 use tailfold_protocol::{
     Digest, Timestamp,
-    backup::{DamagedObject, Period},
+    backup::{DamagedObject, LOST_IN_SOURCE_REASON, Period},
     machine::JobClass,
 };
 use tailfold_storage::{
@@ -308,7 +308,7 @@ impl Worker {
                 Ok(true) => {}
                 // It stays missing. Its report must outlast this leader once no checkpoint awaits it.
                 Ok(false) => {
-                    let reason = "the source of the restore has no intact copy".into();
+                    let reason = LOST_IN_SOURCE_REASON.into();
                     let object = DamagedObject { name: name.clone(), reason, is_repaired: false };
                     self.checker.store_damage(context, arguments, object)?;
                 }

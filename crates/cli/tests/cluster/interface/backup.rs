@@ -259,7 +259,7 @@ async fn verification_combines_the_results_of_leaders_on_several_nodes() {
     assert!(indexes.iter().all(|path| fs::read(path).unwrap() != b"damaged"));
     assert!(removed.iter().flatten().all(|path| path.exists()), "{removed:?}");
     let has_all_names = |reply: &Reply| names.iter().all(|name| reply.text.contains(name));
-    // After an election, `status` names an object only once the new leader has read it.
+    // After an election, `status` names an object only once the new leader has read the progress.
     let is_reported = async || {
         let reply = fixture.run_command("backup verify", "").await;
         reply.assert_command_failure("found 3 missing or damaged objects");
@@ -366,12 +366,15 @@ async fn a_repeated_restore_skips_a_cluster_that_never_completed_a_backup() {
     assert_eq!(read_outputs(&fixture, "").await.0, "a");
 }
 
-#[tokio::test]
-async fn a_verified_cluster_restores_its_earliest_time_without_its_source() {
+/// Returns a cluster whose latest checkpoint names an archived segment, and its directory in the archive.
+async fn start_with_archived_segment(log_node_count: u32) -> (Fixture, TempDir, PathBuf) {
     let archive = tempdir().unwrap();
     let config =
         ArchiveConfig { after_seconds: Some(1), ..create_directory_archive(archive.path()) };
-    let mut fixture = Fixture::start_with(|options| options.settings.archive = Some(config)).await;
+    let mut fixture = Fixture::start_with(|options| {
+        (options.settings.archive, options.log_node_count) = (Some(config), log_node_count);
+    })
+    .await;
     append_keyed(&fixture, "a").await;
     let source = get_cluster_directory(&fixture, &archive);
     let shard = fixture.get(WORKLOAD).await.parse_json()["shard"].as_u64().unwrap();
@@ -390,6 +393,40 @@ async fn a_verified_cluster_restores_its_earliest_time_without_its_source() {
     wait_until_archived(&fixture).await;
     upload_checkpoint(&mut fixture).await;
     fixture.run_command("backup verify", "").await.get_text();
+    (fixture, archive, source)
+}
+
+#[tokio::test]
+async fn status_asks_for_a_source_with_a_damaged_segment_until_that_is_copied() {
+    // No other replica uploads the segment again.
+    let (mut fixture, archive, source) = start_with_archived_segment(1).await;
+    let segment = find_objects(&source, ".segment").remove(0);
+    let mut content = fs::read(&segment).unwrap();
+    *content.last_mut().unwrap() ^= 1;
+    fs::write(&segment, &content).unwrap();
+    fixture.restore_cluster(None, Some(create_directory_archive(archive.path()))).await;
+    for _ in 0..2 {
+        let has_ended_copy = async || {
+            let status = fixture.run_command("status --json", "").await.parse_json();
+            assert_eq!(status["needs_restore_source"], true, "{status}");
+            status["remote_file_count"] == 0 && status["backup"]["inherited_bytes"] == 0
+        };
+        wait_until("nothing else remains to be copied", has_ended_copy).await.unwrap();
+        fixture.cluster.kill_nodes();
+        fixture.cluster.start_nodes().and_then(|()| fixture.cluster.wait_until_ready()).unwrap();
+    }
+
+    *content.last_mut().unwrap() ^= 1;
+    fs::write(&segment, content).unwrap();
+    fixture.run_command("backup verify", "").await;
+    wait_until_independent(&fixture).await;
+    fs::remove_dir_all(source).unwrap();
+    fixture.run_command("backup verify", "").await.get_text();
+}
+
+#[tokio::test]
+async fn a_verified_cluster_restores_its_earliest_time_without_its_source() {
+    let (mut fixture, archive, source) = start_with_archived_segment(3).await;
     fixture.restore_cluster(None, Some(create_directory_archive(archive.path()))).await;
     wait_until_independent(&fixture).await;
     fixture.run_command("backup verify", "").await.get_text();
