@@ -91,6 +91,7 @@ The figures are those of their time. `bugs/` has one file for each investigated 
 - [Replays that read many segments](fragmented-replays.md)
 - [Replaying every workload](bulk-replay.md)
 - [Backup and restore](backup.md)
+- [Verifying and copying a long history](restore-copies.md)
 - [Faults during and after a restore](restore-faults.md)
 - [The pause of a restored cluster](restore-pause.md)
 - [Modules outside the Raft log](blobs.md)

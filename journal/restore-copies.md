@@ -43,7 +43,7 @@ whose writes can exceed the scrub's rate. So a second task reads each batch once
 | The same without a checksum, at the bounds of the source's parts | The entity tags are equal, also with Object Lock |
 | The same with SSE-KMS | The entity tags differ, so the copy is read once |
 
-AWS documents a SHA-256 for each copied part. That path has not run against AWS.
+The path in which the store returns a SHA-256 for each copied part, as AWS should, has not run against any server.
 
 | Segments at 30 ms | Copied parts | `POST`, `HEAD` | Segment bytes read | Written | Until the source is not needed |
 |---|---|---|---|---|---|
