@@ -61,7 +61,8 @@ a collection that ignores references, and a backup without blobs.
 ## What remains
 
 - A group never releases a blob. Shared tables need an entry that does, and an expiry in the archive.
-- A blob is held in memory whole while it is received, verified or served. Tables should consist of blocks.
-- A blob is written in synced pieces of 1 MiB, outside the disk's bulk budget. Its source paces nothing, and relies on its readers.
+- A blob is held in memory whole while a client uploads it, and while the backup or a restore copies it. Fetches, reads and scrubs hold at most
+  2 MiB of it; digests of its blocks replaced a cache of the whole content.
+- A blob's source paces nothing, and relies on its readers.
 - A node does not repair a blob from the backup.
 - Only the metadata group's leader verifies the archive's blobs, which suffices while that group names all of them.

@@ -5,6 +5,8 @@
 
 use std::time::Duration;
 
+/// Computes a blob's digest from its pieces.
+pub use blake3::Hasher as BlobHasher;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
@@ -84,6 +86,8 @@ impl RangeSizer {
 /// Receives a blob range by range.
 #[derive(Debug, Default)]
 pub struct BlobDownload {
+    /// The size of the pieces that were taken, which precede `content`.
+    taken_bytes: u64,
     content: Vec<u8>,
     /// Zero until the first range arrives.
     size_bytes: u64,
@@ -93,15 +97,19 @@ pub struct BlobDownload {
 impl BlobDownload {
     /// Returns the offset and the length to request.
     pub fn get_next_range(&self) -> (u64, u32) {
-        (self.content.len() as u64, self.sizer.get_length())
+        (self.count_received_bytes(), self.sizer.get_length())
+    }
+
+    fn count_received_bytes(&self) -> u64 {
+        self.taken_bytes + self.content.len() as u64
     }
 
     pub fn count_remaining_bytes(&self) -> u64 {
-        self.size_bytes - self.content.len() as u64
+        self.size_bytes - self.count_received_bytes()
     }
 
-    /// Adds a `range` whose request took `duration`. Returns the content once it is complete, without
-    /// verifying its digest.
+    /// Adds a `range` whose request took `duration`. Once the blob is complete, returns what
+    /// [`Self::take_piece`] has left of it, without verifying its digest.
     pub fn add_range(
         &mut self,
         range: &BlobRange,
@@ -109,7 +117,8 @@ impl BlobDownload {
     ) -> Result<Option<Bytes>, Error> {
         let &BlobRange { digest, size_bytes, offset, ref data } = range;
         let max_bytes = size_bytes.min(MAX_MODULE_BYTES as u64).saturating_sub(offset);
-        if offset != self.content.len() as u64 || !(1..=max_bytes).contains(&(data.len() as u64)) {
+        if offset != self.count_received_bytes() || !(1..=max_bytes).contains(&(data.len() as u64))
+        {
             return Err(Error::Unavailable(format!(
                 "unexpected range of blob {digest}: offset={offset}, length={}, size_bytes={size_bytes}",
                 data.len()
@@ -119,6 +128,14 @@ impl BlobDownload {
         self.content.extend_from_slice(data);
         self.size_bytes = size_bytes;
         Ok((self.count_remaining_bytes() == 0).then(|| std::mem::take(self).content.into()))
+    }
+
+    /// Removes the received content, if it has at least [`MAX_RANGE_BYTES`].
+    pub fn take_piece(&mut self) -> Option<Bytes> {
+        (self.content.len() >= MAX_RANGE_BYTES as usize).then(|| {
+            self.taken_bytes = self.count_received_bytes();
+            std::mem::take(&mut self.content).into()
+        })
     }
 
     /// Forgets the round-trip time, and keeps the content.

@@ -6,12 +6,15 @@
 //! # Invariants
 //!
 //! - A blob is present only once its file and its name are synced.
-//! - Every read verifies the whole file. A damaged blob is absent.
+//! - Every read verifies the blocks that it returns. A damaged blob is absent.
 //! - A blob is deleted only if it had no handle from one [`BlobStore::collect_garbage`] to the next.
+
+mod blocks;
 
 use std::{
     collections::BTreeMap,
     io,
+    ops::Range,
     path::{Path, PathBuf},
     sync::{
         Arc,
@@ -22,8 +25,13 @@ use std::{
 
 use bytes::Bytes;
 use parking_lot::Mutex;
-use tailfold_protocol::{Digest, NodeId, limits::MAX_MODULE_BYTES};
+use tailfold_protocol::{
+    Digest, NodeId,
+    blob::{BlobRange, MAX_RANGE_BYTES},
+    limits::MAX_MODULE_BYTES,
+};
 
+use self::blocks::BlockDigests;
 use crate::{
     Archive, Storage, StorageError,
     fs::{FileSystem, WriteMode},
@@ -31,6 +39,7 @@ use crate::{
 
 /// The directory of a node's blobs, relative to its data directory.
 pub const BLOB_DIRECTORY: &str = "blobs";
+/// The name of the file of an insertion. That of a fetch continues with `-` and the digest.
 const TEMPORARY_NAME: &str = "incomplete";
 /// A write of the WAL waits behind at most this much of a blob.
 const SYNC_INTERVAL_BYTES: usize = 1 << 20;
@@ -40,8 +49,8 @@ struct Blob {
     is_present: AtomicBool,
     is_lost: AtomicBool,
     source: Mutex<Option<NodeId>>,
-    /// The verified content while it is being read, and whether it was read since the last eviction.
-    cache: Mutex<Option<(Bytes, bool)>>,
+    /// From the first read on.
+    blocks: Mutex<Option<Arc<BlockDigests>>>,
 }
 
 /// Keeps a blob from being deleted, and makes the node fetch it while it is absent.
@@ -105,16 +114,23 @@ impl BlobStore {
 
     /// Registers the files in the directory, without reading or changing them. Blocks.
     pub fn load_names(&self) -> Result<(), StorageError> {
-        let names = match self.file_system.list_directory(&self.path) {
-            Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(()),
-            result => result.map_err(StorageError::wrap_io("list", &self.path))?,
-        };
+        let names = self.list_names()?;
+        if names.is_empty() {
+            return Ok(());
+        }
         // A crash can have left a rename unsynced.
         self.sync_directory()?;
         for digest in names.iter().filter_map(|name| Digest::from_hex(name)) {
             self.acquire_record(digest).0.is_present.store(true, Ordering::Release);
         }
         Ok(())
+    }
+
+    fn list_names(&self) -> Result<Vec<String>, StorageError> {
+        match self.file_system.list_directory(&self.path) {
+            Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(Vec::new()),
+            result => result.map_err(StorageError::wrap_io("list", &self.path)),
+        }
     }
 
     /// Returns a reference to the blob, which `source` is known to have.
@@ -130,8 +146,8 @@ impl BlobStore {
     fn acquire_record(&self, digest: Digest) -> BlobHandle {
         let mut records = self.records.lock();
         let record = records.entry(digest).or_insert_with(|| {
-            let (is_present, is_lost, source, cache) = Default::default();
-            let handle = BlobHandle(Arc::new(Blob { digest, is_present, is_lost, source, cache }));
+            let (is_present, is_lost, source, blocks) = Default::default();
+            let handle = BlobHandle(Arc::new(Blob { digest, is_present, is_lost, source, blocks }));
             Record { handle, is_garbage: false }
         });
         if !record.is_referenced() {
@@ -181,59 +197,112 @@ impl BlobStore {
             ));
         }
         let (handle, _guard) = (self.acquire_record(digest), self.file_lock.lock());
-        if !handle.is_present() || self.read_file(digest).is_err() {
+        if !handle.is_present() || self.scan_file(&self.get_path(digest), digest).is_err() {
             let path = self.path.join(TEMPORARY_NAME);
-            let result = self.write_file(&path, content);
-            let result =
-                result.and_then(|()| self.file_system.rename_file(&path, &self.get_path(digest)));
-            // The partial file must not keep a disk full.
-            result
-                .inspect_err(|_| drop(self.file_system.remove_file(&path)))
-                .map_err(StorageError::wrap_io("write", &path))?;
-            self.sync_directory()?;
-            handle.0.is_present.store(true, Ordering::Release);
-            handle.0.is_lost.store(false, Ordering::Relaxed);
-            self.report_change();
+            self.write_file(&path, 0, content)?;
+            self.publish_file(&path, &handle)?;
         }
         Ok(handle)
     }
 
+    /// Adds `piece` to the file that [`Self::complete_fetch`] verifies. An `offset` of 0 starts it. Blocks.
+    pub fn write_fetched_piece(
+        &self,
+        digest: Digest,
+        offset: u64,
+        piece: &[u8],
+    ) -> Result<(), StorageError> {
+        let _guard = self.file_lock.lock();
+        self.write_file(&self.get_fetch_path(digest), offset, piece)
+    }
+
+    /// Makes the fetched pieces the blob. Fails with `Corrupt` if their digest is not `digest`. Blocks.
+    pub fn complete_fetch(&self, digest: Digest) -> Result<(), StorageError> {
+        let (handle, _guard) = (self.acquire_record(digest), self.file_lock.lock());
+        let path = self.get_fetch_path(digest);
+        self.scan_file(&path, digest).inspect_err(|_| self.discard_file(&path))?;
+        self.publish_file(&path, &handle)
+    }
+
     /// A failed sync is not fatal, because the next attempt writes a new file.
-    fn write_file(&self, path: &Path, content: &[u8]) -> io::Result<()> {
-        self.file_system.create_directory(&self.path)?;
-        let file = self.file_system.create_file(path, WriteMode::Buffered)?;
-        let offsets = (0..).step_by(SYNC_INTERVAL_BYTES);
-        std::iter::zip(content.chunks(SYNC_INTERVAL_BYTES), offsets).try_for_each(
-            |(piece, offset)| file.write_all_at(piece, offset).and_then(|()| file.sync()),
-        )
+    fn write_file(&self, path: &Path, offset: u64, content: &[u8]) -> Result<(), StorageError> {
+        let write_pieces = || {
+            let file = if offset == 0 {
+                self.file_system.create_directory(&self.path)?;
+                self.file_system.create_file(path, WriteMode::Buffered)?
+            } else {
+                self.file_system.open_file(path, WriteMode::Buffered)?
+            };
+            let offsets = (offset..).step_by(SYNC_INTERVAL_BYTES);
+            std::iter::zip(content.chunks(SYNC_INTERVAL_BYTES), offsets).try_for_each(
+                |(piece, offset)| file.write_all_at(piece, offset).and_then(|()| file.sync()),
+            )
+        };
+        write_pieces()
+            .inspect_err(|_| self.discard_file(path))
+            .map_err(StorageError::wrap_io("write", path))
+    }
+
+    /// A partial file must not keep a disk full.
+    fn discard_file(&self, path: &Path) {
+        drop(self.file_system.remove_file(path));
+    }
+
+    fn publish_file(&self, path: &Path, handle: &BlobHandle) -> Result<(), StorageError> {
+        (self.file_system.rename_file(path, &self.get_path(handle.get_digest())))
+            .inspect_err(|_| self.discard_file(path))
+            .map_err(StorageError::wrap_io("rename", path))?;
+        self.sync_directory()?;
+        handle.0.is_present.store(true, Ordering::Release);
+        handle.0.is_lost.store(false, Ordering::Relaxed);
+        self.report_change();
+        Ok(())
     }
 
     /// Returns the content. Fails with `Corrupt` if the blob is absent or damaged. Blocks.
     pub fn read_blob(&self, handle: &BlobHandle) -> Result<Bytes, StorageError> {
-        let mut cache = handle.0.cache.lock();
-        let content = match cache.take() {
-            Some((content, _)) => content,
-            None => self.verify_blob(handle)?,
-        };
-        Ok(cache.insert((content, true)).0.clone())
+        Ok(self.read_part(handle, 0..u64::MAX)?.data)
     }
 
-    /// Frees the content of the blobs that nothing has read since the previous call.
-    pub fn evict_idle_content(&self) {
-        for record in self.records.lock().values() {
-            if let Some(mut cache) = record.handle.0.cache.try_lock() {
-                cache.take_if(|(_, was_read)| !std::mem::take(was_read));
-            }
-        }
+    /// Like [`Self::read_blob`], for the existing part of the `length` bytes at `offset`.
+    pub fn read_range(
+        &self,
+        handle: &BlobHandle,
+        (offset, length): (u64, u32),
+    ) -> Result<BlobRange, StorageError> {
+        self.read_part(handle, offset..offset.saturating_add(length.min(MAX_RANGE_BYTES).into()))
     }
 
-    /// Like [`Self::read_blob`], and always reads the file.
-    pub fn verify_blob(&self, handle: &BlobHandle) -> Result<Bytes, StorageError> {
+    fn read_part(&self, handle: &BlobHandle, range: Range<u64>) -> Result<BlobRange, StorageError> {
         let digest = handle.get_digest();
-        self.read_file(digest).or_else(|_| {
+        self.detect_damage(handle, |path| {
+            let blocks = match &mut *handle.0.blocks.lock() {
+                Some(blocks) => blocks.clone(),
+                unknown => unknown.insert(Arc::new(self.scan_file(path, digest)?)).clone(),
+            };
+            let size_bytes = blocks.size_bytes;
+            let (offset, end) = (range.start.min(size_bytes), range.end.min(size_bytes));
+            let data = blocks.read_range(&*self.file_system, path, offset..end)?;
+            Ok(BlobRange { digest, size_bytes, offset, data })
+        })
+    }
+
+    /// Reads the whole file, and returns its size. Fails like [`Self::read_blob`]. Blocks.
+    pub fn verify_blob(&self, handle: &BlobHandle) -> Result<u64, StorageError> {
+        self.detect_damage(handle, |path| Ok(self.scan_file(path, handle.get_digest())?.size_bytes))
+    }
+
+    /// Makes the blob absent if `read_file` finds its file corrupt.
+    fn detect_damage<T>(
+        &self,
+        handle: &BlobHandle,
+        read_file: impl Fn(&Path) -> Result<T, StorageError>,
+    ) -> Result<T, StorageError> {
+        let path = self.get_path(handle.get_digest());
+        read_file(&path).or_else(|_| {
             // An insertion can have replaced the file since.
             let _guard = self.file_lock.lock();
-            self.read_file(digest).inspect_err(|error| {
+            read_file(&path).inspect_err(|error| {
                 if matches!(error, StorageError::Corrupt { .. })
                     && handle.0.is_present.swap(false, Ordering::AcqRel)
                 {
@@ -245,21 +314,12 @@ impl BlobStore {
         })
     }
 
-    fn read_file(&self, digest: Digest) -> Result<Bytes, StorageError> {
-        let path = self.get_path(digest);
-        let read_content = || {
-            let file = self.file_system.open_file(&path, WriteMode::Buffered)?;
-            let mut content = vec![0; file.get_size_bytes()? as usize];
-            file.read_exact_at(&mut content, 0).map(|()| content)
-        };
-        let content = read_content().map_err(StorageError::wrap_read(&path))?;
-        if Digest::from_content(&content) != digest {
-            return Err(StorageError::new_corrupt(&path, "the content has another digest"));
-        }
-        Ok(content.into())
+    fn scan_file(&self, path: &Path, digest: Digest) -> Result<BlockDigests, StorageError> {
+        BlockDigests::scan_file(&*self.file_system, path, digest)
     }
 
-    /// Deletes the blobs that nothing has acquired or held since the previous call. Blocks.
+    /// Deletes the blobs that nothing has acquired or held since the previous call, and the partial files
+    /// that no fetch can continue. Blocks.
     pub fn collect_garbage(&self) -> Result<(), StorageError> {
         let _guard = self.file_lock.lock();
         let is_due = |_: &Digest, record: &mut Record| {
@@ -269,7 +329,13 @@ impl BlobStore {
         let digests =
             Vec::from_iter(self.records.lock().extract_if(.., is_due).map(|(digest, _)| digest));
         let paths = digests.into_iter().map(|digest| self.get_path(digest));
-        for path in paths.chain([self.path.join(TEMPORARY_NAME)]) {
+        let fetch_paths =
+            self.list_missing_blobs().into_iter().map(|digest| self.get_fetch_path(digest));
+        let fetch_paths = Vec::from_iter(fetch_paths);
+        let names = self.list_names()?.into_iter().filter(|name| name.starts_with(TEMPORARY_NAME));
+        let partial_paths =
+            names.map(|name| self.path.join(name)).filter(|path| !fetch_paths.contains(path));
+        for path in paths.chain(partial_paths) {
             match self.file_system.remove_file(&path) {
                 Err(error) if error.kind() == io::ErrorKind::NotFound => {}
                 result => result.map_err(StorageError::wrap_io("remove", &path))?,
@@ -280,6 +346,10 @@ impl BlobStore {
 
     pub fn get_path(&self, digest: Digest) -> PathBuf {
         self.path.join(digest.to_string())
+    }
+
+    fn get_fetch_path(&self, digest: Digest) -> PathBuf {
+        self.path.join(format!("{TEMPORARY_NAME}-{digest}"))
     }
 
     fn sync_directory(&self) -> Result<(), StorageError> {
@@ -316,6 +386,19 @@ impl Storage {
         match self.blobs.find_blob(digest) {
             Some(handle) => self.blobs.read_blob(&handle).map(Some),
             None => self.read_source_blob(digest),
+        }
+    }
+
+    /// Like [`Self::read_blob`], for the offset and the length `range`.
+    pub fn read_blob_range(
+        &self,
+        digest: Digest,
+        range: (u64, u32),
+    ) -> Result<Option<BlobRange>, StorageError> {
+        match self.blobs.find_blob(digest) {
+            Some(handle) => self.blobs.read_range(&handle, range).map(Some),
+            None => Ok((self.read_source_blob(digest)?)
+                .map(|content| BlobRange::new(digest, &content, range.0, range.1))),
         }
     }
 
@@ -383,5 +466,43 @@ mod tests {
         insert_content(&store, b"content");
         assert_eq!(store.read_blob(&handle).unwrap(), "content");
         assert_eq!(store.list_missing_blobs(), []);
+    }
+
+    #[test]
+    fn a_range_reads_and_verifies_only_its_blocks() {
+        let disk = MemoryFileSystem::new();
+        let store = open_store(&disk);
+        let content = Vec::from_iter((0..1_000_000_u32).map(|index| (index % 251) as u8));
+        let handle = insert_content(&store, &content);
+        for (offset, length) in [(0, 10), (65_530, 70_000), (999_990, 100), (2_000_000, 1)] {
+            let expected =
+                BlobRange::new(handle.get_digest(), &content.clone().into(), offset, length);
+            assert_eq!(store.read_range(&handle, (offset, length)).unwrap(), expected);
+        }
+        let file = disk.open_file(&store.get_path(handle.get_digest()), WriteMode::Buffered);
+        file.unwrap().write_all_at(&[255], 500_000).unwrap();
+        disk.take_io_counts();
+        assert!(store.read_range(&handle, (0, 10)).is_ok() && handle.is_present());
+        assert_eq!(disk.take_io_counts().0, 64 << 10);
+        assert!(store.read_range(&handle, (499_990, 1)).is_err() && !handle.is_present());
+    }
+
+    #[test]
+    fn a_fetch_survives_a_collection_only_while_its_blob_is_referenced() {
+        let disk = MemoryFileSystem::new();
+        let store = open_store(&disk);
+        let [needed, wrong, abandoned] = [b"needed", b"wrong!", b"unused"].map(|content| {
+            let handle = store.acquire_blob(Digest::from_content(content), None);
+            store.write_fetched_piece(handle.get_digest(), 0, b"nee").unwrap();
+            handle
+        });
+        drop(abandoned);
+        store.collect_garbage().unwrap();
+        for (handle, is_intact) in [(&needed, true), (&wrong, false)] {
+            store.write_fetched_piece(handle.get_digest(), 3, b"ded").unwrap();
+            assert_eq!(store.complete_fetch(handle.get_digest()).is_ok(), is_intact);
+            assert_eq!(handle.is_present(), is_intact);
+        }
+        assert_eq!(store.list_names().unwrap(), [needed.get_digest().to_string()]);
     }
 }

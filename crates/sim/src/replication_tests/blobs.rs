@@ -66,10 +66,10 @@ impl Simulation {
         self.send_request(Recipient::Leader(GroupId::METADATA), request, MAX_STALL)
     }
 
-    /// Makes each write of a new blob fail on `node`, or succeed again.
-    fn set_blob_write_failure(&mut self, node: NodeId, is_failing: bool) {
+    /// Makes each write of the fetched `module` fail on `node`, and those of other modules succeed.
+    fn set_blob_write_failure(&mut self, node: NodeId, module: Option<&[u8]>) {
         const EIO: i32 = 5;
-        let name = if is_failing { "incomplete" } else { "unused" };
+        let name = format!("incomplete-{}", module.map(Digest::from_content).unwrap_or_default());
         let path = Path::new(DATA_DIRECTORY).join(BLOB_DIRECTORY).join(name);
         self.world.get_host(node).disk.fail_path(&path, EIO);
     }
@@ -126,7 +126,7 @@ fn a_damaged_blob_is_repaired_and_reaches_no_other_node() {
 fn a_follower_accepts_no_entry_before_it_has_the_blob() {
     run_scenario(3, 3, |simulation, nodes| {
         let (module, late) = (build_module('a'), nodes[2]);
-        simulation.set_blob_write_failure(late, true);
+        simulation.set_blob_write_failure(late, Some(&module));
         simulation.apply_change(build_deployment("model", module.clone()))?;
         simulation.require_append_latency(10 * SECOND, 250)?;
         let stalled_voters = simulation.fetch_status(nodes[0])?.unwrap().stalled_voters;
@@ -134,7 +134,7 @@ fn a_follower_accepts_no_entry_before_it_has_the_blob() {
         simulation.world.cut_power(late);
         simulation.start_node(late)?;
 
-        simulation.set_blob_write_failure(late, false);
+        simulation.set_blob_write_failure(late, None);
         simulation.require_convergence()?;
         assert!(simulation.is_blob_intact(late, &get_blob_path(&module)));
         Ok(())
@@ -149,14 +149,14 @@ fn a_follower_installs_no_checkpoint_before_it_has_the_blob() {
         simulation.world.kill_process(late);
         simulation.apply_change(build_deployment("model", module.clone()))?;
         simulation.measure_append_latency(10 * SECOND)?;
-        simulation.set_blob_write_failure(late, true);
+        simulation.set_blob_write_failure(late, Some(&module));
         simulation.start_node(late)?;
         simulation.wait_for_message(late, |body| matches!(body, RaftBody::Compacted { .. }))?;
         simulation.measure_append_latency(5 * SECOND)?;
         simulation.world.cut_power(late);
         simulation.start_node(late)?;
 
-        simulation.set_blob_write_failure(late, false);
+        simulation.set_blob_write_failure(late, None);
         simulation.require_convergence()?;
         assert!(simulation.is_blob_intact(late, &get_blob_path(&module)));
         Ok(())
@@ -171,7 +171,9 @@ fn a_staged_blob_is_collected_if_no_entry_names_it() {
         simulation.run_for(SECOND)?;
         let leader = simulation.world.monitor.find_leader(GroupId::METADATA).unwrap().get_node();
         let followers = Vec::from_iter(nodes.iter().copied().filter(|node| *node != leader));
-        followers.iter().for_each(|node| simulation.set_blob_write_failure(*node, true));
+        followers
+            .iter()
+            .for_each(|node| simulation.set_blob_write_failure(*node, Some(&abandoned)));
         let request =
             simulation.build_change_request(build_deployment("abandoned", abandoned.clone()));
         let result =
@@ -180,7 +182,7 @@ fn a_staged_blob_is_collected_if_no_entry_names_it() {
 
         simulation.world.kill_process(leader);
         simulation.start_node(leader)?;
-        followers.iter().for_each(|node| simulation.set_blob_write_failure(*node, false));
+        followers.iter().for_each(|node| simulation.set_blob_write_failure(*node, None));
         simulation.run_for(30 * SECOND)?;
         for node in nodes {
             assert!(simulation.is_blob_intact(*node, &get_blob_path(&kept)));

@@ -4,7 +4,6 @@ use std::sync::{Arc, Weak};
 
 use tailfold_protocol::{
     InputOffset, OutputOffset, WorkloadIndex,
-    blob::BlobRange,
     machine::{Executor, JobClass},
 };
 
@@ -40,11 +39,10 @@ struct NodeBlobRead {
 
 impl NodeBlobRead {
     fn execute(&self) -> Result<ReadResult, StorageError> {
-        Ok(match (self.storage.read_blob(self.digest)?, self.range) {
-            (Some(content), Some((offset, length))) => {
-                ReadResult::BlobRange(BlobRange::new(self.digest, &content, offset, length))
-            }
-            (content, _) => ReadResult::Bytes(content),
+        Ok(match self.range {
+            Some(range) => (self.storage.read_blob_range(self.digest, range)?)
+                .map_or(ReadResult::Bytes(None), ReadResult::BlobRange),
+            None => ReadResult::Bytes(self.storage.read_blob(self.digest)?),
         })
     }
 }

@@ -1,13 +1,14 @@
 //! Fetches each blob that the node references and lacks, once for all of its replicas.
 //!
 //! A fetch has a connection of its own, and requests one range at a time within the node's bulk budget.
-//! It keeps what it has received when it changes to another source.
+//! It writes what it has received in pieces of about 1 MiB, and keeps that when it changes to another source.
 
 use std::{
     collections::{BTreeMap, BTreeSet},
     time::Duration,
 };
 
+use bytes::Bytes;
 use tailfold_health::PeerView;
 use tailfold_protocol::{
     ConnectionId, Digest, Error, GroupId, MonotonicTime, NodeId, RequestId, Role,
@@ -16,7 +17,7 @@ use tailfold_protocol::{
     machine::{JobClass, Network},
     message::{Message, Request, Response},
 };
-use tailfold_storage::{BlobHandle, StorageError};
+use tailfold_storage::StorageError;
 
 use crate::{
     lane::pending_job::PendingJob,
@@ -33,16 +34,25 @@ const RETRY_DELAY: Duration = Duration::from_millis(500);
 enum Stage {
     /// Selects a source at the given time.
     Idle(MonotonicTime),
-    /// Waits for the budget.
+    /// Waits for the network's budget.
     Ready(ConnectionId),
     Requested(ConnectionId, MonotonicTime),
-    Writing(PendingJob<Result<BlobHandle, StorageError>>),
+}
+
+/// The write of a piece, during which a fetch requests nothing.
+enum PieceWrite {
+    /// Waits for the disk's budget.
+    Queued { offset: u64, piece: Bytes, is_last: bool },
+    /// Returns `is_last`.
+    Running(PendingJob<Result<bool, StorageError>>),
 }
 
 struct Fetch {
     stage: Stage,
     download: BlobDownload,
-    ticket: BulkTicket,
+    write: Option<PieceWrite>,
+    network_ticket: BulkTicket,
+    disk_ticket: BulkTicket,
     /// The sources of the current round, the current one last.
     asked_nodes: Vec<NodeId>,
     /// Those of them that have answered that they lack the blob.
@@ -88,17 +98,18 @@ impl BlobFetcher {
             return fetch.close_connection(network, now);
         };
         metrics::counter!("tailfold_blob_bytes_fetched_total").increment(range.data.len() as u64);
-        match fetch.download.add_range(range, now.duration_since(requested_at)) {
-            Ok(None) => fetch.stage = Stage::Ready(connection),
-            Ok(Some(content)) => {
-                network.close(connection);
-                let (store, digest) = (lane.node.storage.get_blobs().clone(), range.digest);
-                let write = move || store.insert_blob(digest, &content);
-                fetch.stage =
-                    Stage::Writing(PendingJob::spawn(&*lane.executor, JobClass::Background, write));
-            }
-            Err(_) => fetch.close_connection(network, now),
-        }
+        let Ok(last_piece) = fetch.download.add_range(range, now.duration_since(requested_at))
+        else {
+            return fetch.close_connection(network, now);
+        };
+        let (end, is_last) = (range.offset + range.data.len() as u64, last_piece.is_some());
+        let piece = last_piece.or_else(|| fetch.download.take_piece());
+        fetch.stage = Stage::Ready(connection);
+        fetch.write = piece.map(|piece| PieceWrite::Queued {
+            offset: end - piece.len() as u64,
+            piece,
+            is_last,
+        });
     }
 
     /// Returns the next deadline, unless a tick suffices.
@@ -114,7 +125,8 @@ impl BlobFetcher {
             let missing = store.list_missing_blobs();
             // A finished write can have failed fatally, so its fetch ends only with its result.
             let has_ended = |digest: &Digest, fetch: &mut Fetch| {
-                missing.binary_search(digest).is_err() && !matches!(fetch.stage, Stage::Writing(_))
+                missing.binary_search(digest).is_err()
+                    && !matches!(fetch.write, Some(PieceWrite::Running(_)))
             };
             for (_, mut fetch) in self.fetches.extract_if(.., has_ended) {
                 fetch.close_connection(network, now);
@@ -123,7 +135,7 @@ impl BlobFetcher {
                 self.fetches.entry(digest).or_insert_with(|| Fetch::new(now));
             }
         }
-        let is_running = |fetch: &Fetch| !matches!(fetch.stage, Stage::Idle(_));
+        let is_running = |fetch: &Fetch| fetch.get_connection().is_some() || fetch.write.is_some();
         let mut running_count = self.fetches.values().filter(|fetch| is_running(fetch)).count();
         let mut deadlines = Vec::new();
         for (&digest, fetch) in &mut self.fetches {
@@ -139,14 +151,24 @@ impl BlobFetcher {
 
 impl Fetch {
     fn new(now: MonotonicTime) -> Self {
-        let (download, ticket, asked_nodes, lacking_nodes) = Default::default();
-        Self { stage: Stage::Idle(now), download, ticket, asked_nodes, lacking_nodes }
+        let (download, network_ticket, disk_ticket, asked_nodes, lacking_nodes) =
+            Default::default();
+        let stage = Stage::Idle(now);
+        Self {
+            stage,
+            download,
+            write: None,
+            network_ticket,
+            disk_ticket,
+            asked_nodes,
+            lacking_nodes,
+        }
     }
 
     fn get_connection(&self) -> Option<ConnectionId> {
         match self.stage {
             Stage::Ready(connection) | Stage::Requested(connection, _) => Some(connection),
-            Stage::Idle(_) | Stage::Writing(_) => None,
+            Stage::Idle(_) => None,
         }
     }
 
@@ -155,7 +177,7 @@ impl Fetch {
         self.stage = Stage::Idle(now);
     }
 
-    /// Returns the time at which the budget can grant the next range.
+    /// Returns the time at which the budget can grant the next range or write.
     fn advance(
         &mut self,
         lane: &LaneInfo,
@@ -164,19 +186,37 @@ impl Fetch {
         digest: Digest,
     ) -> Result<Option<MonotonicTime>, NodeError> {
         let (now, storage) = (lane.now.monotonic, &lane.node.storage);
-        match &self.stage {
-            &Stage::Requested(_, requested_at) if now >= requested_at + REPLY_TIMEOUT => {
-                self.close_connection(network, now)
+        match &self.write {
+            Some(PieceWrite::Queued { offset, piece, is_last }) => {
+                let limiter = &storage.get_bulk_budget().disk;
+                if let Err(retry_at) = self.disk_ticket.poll_grant(limiter, now, piece.len() as u64)
+                {
+                    return Ok(Some(retry_at));
+                }
+                let (store, offset, piece, is_last) =
+                    (storage.get_blobs().clone(), *offset, piece.clone(), *is_last);
+                let write_piece = move || {
+                    store.write_fetched_piece(digest, offset, &piece)?;
+                    is_last.then(|| store.complete_fetch(digest)).transpose().map(|_| is_last)
+                };
+                let job = PendingJob::spawn(&*lane.executor, JobClass::Background, write_piece);
+                self.write = Some(PieceWrite::Running(job));
+                return Ok(None);
             }
-            Stage::Writing(job) => match job.take_result() {
+            Some(PieceWrite::Running(job)) => match job.take_result() {
+                None => return Ok(None),
+                Some(Ok(false)) => self.write = None,
                 Some(Err(error)) if error.is_fatal() => return Err(error.into()),
                 Some(result) => {
                     drop(result.inspect_err(|error| tracing::warn!(%error, "cannot store a blob")));
+                    self.close_connection(network, now);
                     *self = Self::new(now + RETRY_DELAY);
                 }
-                None => {}
             },
-            _ => {}
+            None => {}
+        }
+        if matches!(self.stage, Stage::Requested(_, time) if now >= time + REPLY_TIMEOUT) {
+            self.close_connection(network, now);
         }
         if matches!(self.stage, Stage::Idle(start_at) if now >= start_at) {
             self.connect_to_source(lane, peers, network, digest);
@@ -184,7 +224,7 @@ impl Fetch {
         let Stage::Ready(connection) = self.stage else { return Ok(None) };
         let (offset, length) = self.download.get_next_range();
         let limiter = &storage.get_bulk_budget().network;
-        if let Err(retry_at) = self.ticket.poll_grant(limiter, now, length.into()) {
+        if let Err(retry_at) = self.network_ticket.poll_grant(limiter, now, length.into()) {
             return Ok(Some(retry_at));
         }
         let (id, request) = (RequestId(0), Request::ReadBlob { digest, offset, length });

@@ -7,7 +7,6 @@ use std::time::Duration;
 
 use tailfold_protocol::{
     Digest, Error, MonotonicTime,
-    blob::BlobRange,
     machine::{JobClass, Network},
     message::{Message, Response},
 };
@@ -21,13 +20,10 @@ use crate::{
     node::NodeError,
 };
 
-const EVICTION_INTERVAL: Duration = Duration::from_secs(2);
-
 #[derive(Default)]
 pub struct BlobTasks {
     pub fetcher: BlobFetcher,
     reads: JobResults<(Requester, Result<Response, Error>)>,
-    next_eviction_at: MonotonicTime,
     /// The blobs that the current pass of the scrub has yet to read.
     unscrubbed: Vec<Digest>,
     /// Returns the delay before the next job.
@@ -47,10 +43,9 @@ impl BlobTasks {
     ) {
         let (store, send_result) = (lane.node.storage.get_blobs().clone(), self.reads.add_job());
         let read = move || {
-            let result = match store.find_blob(digest).map(|handle| store.read_blob(&handle)) {
-                Some(Ok(content)) => {
-                    Ok(Response::Blob(BlobRange::new(digest, &content, range.0, range.1)))
-                }
+            let result = store.find_blob(digest).map(|handle| store.read_range(&handle, range));
+            let result = match result {
+                Some(Ok(range)) => Ok(Response::Blob(range)),
                 None | Some(Err(StorageError::Corrupt { .. })) => {
                     Err(Error::NotFound(format!("an intact copy of blob {digest}")))
                 }
@@ -71,10 +66,6 @@ impl BlobTasks {
         self.maintain_store(lane);
         while let Some((Requester { connection, id }, result)) = self.reads.take_result() {
             network.send(connection, &Message::Response { id, result });
-        }
-        if lane.now.monotonic >= self.next_eviction_at {
-            self.next_eviction_at = lane.now.monotonic + EVICTION_INTERVAL;
-            lane.node.storage.get_blobs().evict_idle_content();
         }
         self.fetcher.poll(lane, peers, network)
     }
@@ -113,7 +104,6 @@ impl BlobTasks {
 
 /// Returns the time that the read takes at `bytes_per_second`. The store records any damage. Blocks.
 fn scrub_blob(store: &BlobStore, digest: Digest, bytes_per_second: u64) -> Duration {
-    let content = store.find_blob(digest).and_then(|handle| store.verify_blob(&handle).ok());
-    let size_bytes = content.map_or(0, |content| content.len());
-    Duration::from_secs_f64(size_bytes as f64 / bytes_per_second as f64)
+    let size_bytes = store.find_blob(digest).and_then(|handle| store.verify_blob(&handle).ok());
+    Duration::from_secs_f64(size_bytes.unwrap_or(0) as f64 / bytes_per_second as f64)
 }
