@@ -239,11 +239,16 @@ pub struct ReplicaSummary {
 }
 
 /// What the placement controller learns from a group's leader.
-#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct GroupReport {
     pub voters: Vec<NodeId>,
     /// The size of the applied entries, averaged over about ten seconds.
     pub bytes_per_second: u64,
+    /// The same over about ten minutes. `None` while the replica has measured too little.
+    #[serde(default, with = "crate::version::optional_since_v5")]
+    pub sustained_bytes_per_second: Option<u64>,
+    #[serde(default, with = "crate::version::optional_since_v5")]
+    pub term: Option<Term>,
 }
 
 /// A Raft message in the wire protocol's own types.

@@ -3,6 +3,7 @@
 //! The controller only edits placements in the cluster map; each group's leader then moves its own
 //! membership. It keeps no durable state, and a wrong decision costs data movement, never data.
 
+mod elections;
 mod planner;
 
 use std::{collections::BTreeMap, time::Duration};
@@ -12,21 +13,21 @@ use tailfold_protocol::{
     GroupId, MonotonicTime, NodeId, Role, metadata::Change, replication::GroupReport,
 };
 
-use self::planner::{NodeCondition, Observation, plan_placement};
+use self::{
+    elections::ElectionMonitor,
+    planner::{NodeCondition, Observation, is_moving, plan_placement},
+};
 use crate::lane_io::LaneInfo;
 
 /// The controller makes one change per interval at most.
 const PLANNING_INTERVAL: Duration = Duration::from_millis(500);
 /// Reports arrive every second. A group without a recent one has no leader.
 const REPORT_LIFETIME: Duration = Duration::from_secs(3);
-/// The time constant of the load that justifies copying a replica, in reports.
-const SUSTAINED_LOAD_REPORTS: u64 = 600;
 
 #[derive(Default)]
 pub struct Controller {
     reports: BTreeMap<GroupId, (GroupReport, MonotonicTime)>,
-    /// A long average of each group's reported bytes per second.
-    sustained_loads: BTreeMap<GroupId, u64>,
+    elections: ElectionMonitor,
     /// When each log node was last heard, or first missed. Empty unless this node leads.
     last_contacts: BTreeMap<NodeId, MonotonicTime>,
     /// Since when each log node has reported damage. Empty unless this node leads.
@@ -36,9 +37,7 @@ pub struct Controller {
 
 impl Controller {
     pub fn handle_report(&mut self, now: MonotonicTime, group: GroupId, report: GroupReport) {
-        let load = self.sustained_loads.entry(group).or_default();
-        *load = (*load * (SUSTAINED_LOAD_REPORTS - 1) + report.bytes_per_second)
-            / SUSTAINED_LOAD_REPORTS;
+        self.elections.record_term(now, group, report.term);
         self.reports.insert(group, (report, now));
     }
 
@@ -53,6 +52,7 @@ impl Controller {
         if !is_leading {
             self.last_contacts.clear();
             self.damage_times.clear();
+            self.elections = ElectionMonitor::default();
             self.next_planning_at = now + REPORT_LIFETIME;
         }
         if now < self.next_planning_at {
@@ -86,13 +86,20 @@ impl Controller {
             };
             (node, condition)
         });
+        for (group, (report, _)) in &self.reports {
+            if lane.map.get_placement(*group).is_some_and(|placement| is_moving(placement, report))
+            {
+                self.elections.expect_elections(now, *group);
+            }
+        }
         let observation = Observation {
             map: &lane.map,
             conditions: conditions.collect(),
-            sustained_loads: &self.sustained_loads,
+            are_loads_reliable: self.elections.is_quiet(now),
             reports: self.reports.iter().map(|(group, (report, _))| (*group, report)).collect(),
         };
         let (group, placement) = plan_placement(&observation)?;
+        self.elections.expect_elections(now, group);
         let replicas: Vec<_> = placement.replicas.iter().map(NodeId::to_string).collect();
         tracing::info!(%group, ?replicas, "changing a placement");
         Some(Change::SetPlacements(vec![(group, placement)]))

@@ -44,8 +44,8 @@ pub enum NodeCondition {
 pub struct Observation<'a> {
     pub map: &'a ClusterMap,
     pub conditions: BTreeMap<NodeId, NodeCondition>,
-    /// In bytes per second.
-    pub sustained_loads: &'a BTreeMap<GroupId, u64>,
+    /// False after an unplanned election, when nothing moves for its load.
+    pub are_loads_reliable: bool,
     /// The groups that have a leader.
     pub reports: BTreeMap<GroupId, &'a GroupReport>,
 }
@@ -92,6 +92,12 @@ pub fn plan_placement(observation: &Observation<'_>) -> Option<(GroupId, GroupPl
     Some((group, GroupPlacement { replicas }))
 }
 
+/// Returns whether the voters of `report` differ from `placement`.
+pub fn is_moving(placement: &GroupPlacement, report: &GroupReport) -> bool {
+    placement.replicas.len() != report.voters.len()
+        || !placement.replicas.iter().all(|node| report.voters.contains(node))
+}
+
 /// Returns the move with the highest gain.
 fn select_best_move(moves: impl Iterator<Item = (f64, Move)>) -> Option<Move> {
     moves.max_by(|left, right| left.0.total_cmp(&right.0)).map(|(_, best)| best)
@@ -99,18 +105,24 @@ fn select_best_move(moves: impl Iterator<Item = (f64, Move)>) -> Option<Move> {
 
 impl<'a> Planner<'a> {
     fn new(observation: &'a Observation<'a>) -> Self {
-        let Observation { map, conditions, sustained_loads, reports } = observation;
+        let Observation { map, conditions, reports, .. } = observation;
         let total_load: u64 = reports.values().map(|report| report.bytes_per_second).sum();
-        let total_sustained_load: u64 = sustained_loads.values().sum();
+        // A shard that has measured too little counts as an average one.
+        let shard_reports = reports.iter().filter(|(id, _)| **id != GroupId::METADATA);
+        let known_loads = Vec::from_iter(
+            shard_reports.filter_map(|(_, report)| report.sustained_bytes_per_second),
+        );
+        let mean_sustained_load = known_loads.iter().sum::<u64>() / known_loads.len().max(1) as u64;
+        let total_sustained_load = mean_sustained_load * map.shards.len() as u64;
         let compute_weight = |load: u64, total: u64| {
             let mean = total as f64 / map.shards.len() as f64;
             1.0 + load as f64 / mean.max(MIN_MEAN_BYTES_PER_SECOND)
         };
         let describe_group = |(id, report): (&GroupId, &&GroupReport)| {
-            let replicas = &map.get_placement(*id)?.replicas;
-            let matches_placement = replicas.len() == report.voters.len()
-                && replicas.iter().all(|node| report.voters.contains(node));
-            let sustained_load = sustained_loads.get(id).copied().unwrap_or(0);
+            let placement = map.get_placement(*id)?;
+            let replicas = &placement.replicas;
+            let default_load = if *id == GroupId::METADATA { 0 } else { mean_sustained_load };
+            let sustained_load = report.sustained_bytes_per_second.unwrap_or(default_load);
             let is_damaged_target = |node| {
                 conditions.get(node) == Some(&NodeCondition::Damaged)
                     && !report.voters.contains(node)
@@ -121,7 +133,7 @@ impl<'a> Planner<'a> {
                 replicas,
                 replica_weight: compute_weight(sustained_load, total_sustained_load),
                 leader_weight: compute_weight(report.bytes_per_second, total_load),
-                is_moving: !matches_placement,
+                is_moving: is_moving(placement, report),
             })
         };
         let groups: Vec<_> = reports.iter().filter_map(describe_group).collect();
@@ -275,7 +287,10 @@ impl<'a> Planner<'a> {
         let mean = loads.values().sum::<f64>() / node_count as f64;
         let difference = loads[&source] - loads[&target];
         let threshold = (MIN_GAIN_FACTOR * weight).max(tolerance * mean);
-        (difference > threshold).then_some(weight * (difference - weight))
+        // A full disk causes elections, and its relief must not wait for them.
+        let may_move = self.observation.are_loads_reliable
+            || self.observation.has_condition(NodeCondition::DiskFull);
+        (may_move && difference > threshold).then_some(weight * (difference - weight))
     }
 
     fn plan_replica_move(&self) -> Option<Move> {
@@ -293,6 +308,8 @@ impl<'a> Planner<'a> {
                 let count_peers = |node| self.count_zone_peers(group.replicas, node, source);
                 let gain = match count_peers(target).cmp(&count_peers(source)) {
                     std::cmp::Ordering::Less => f64::MAX,
+                    // The metadata group has no load, and its move can replace the controller.
+                    std::cmp::Ordering::Equal if group.id == GroupId::METADATA => return None,
                     std::cmp::Ordering::Equal => {
                         let loads = &self.replica_loads;
                         self.compute_gain(

@@ -11,7 +11,7 @@ const BUSY_BYTES_PER_SECOND: u64 = 2 << 20;
 struct Cluster {
     map: ClusterMap,
     conditions: BTreeMap<NodeId, NodeCondition>,
-    sustained_loads: BTreeMap<GroupId, u64>,
+    are_loads_reliable: bool,
     reports: BTreeMap<GroupId, GroupReport>,
 }
 
@@ -23,8 +23,8 @@ impl Cluster {
     /// Returns 24 shards on `node_count` nodes in three zones.
     fn new(node_count: u32) -> Self {
         let map = ClusterMap::new(4, 3, Default::default());
-        let (conditions, sustained_loads, reports) = Default::default();
-        let mut cluster = Self { map, conditions, sustained_loads, reports };
+        let (conditions, reports) = Default::default();
+        let mut cluster = Self { map, conditions, are_loads_reliable: true, reports };
         (0..node_count).for_each(|index| cluster.add_node(index));
         assign_initial_placements(&mut cluster.map, 24);
         cluster.complete_moves();
@@ -45,9 +45,7 @@ impl Cluster {
     fn complete_moves(&mut self) {
         for group in self.map.list_groups() {
             let voters = self.map.get_placement(group).unwrap().replicas.clone();
-            let bytes_per_second =
-                self.reports.get(&group).map_or(0, |report| report.bytes_per_second);
-            self.reports.insert(group, GroupReport { voters, bytes_per_second });
+            self.reports.entry(group).or_default().voters = voters;
         }
     }
 
@@ -58,7 +56,7 @@ impl Cluster {
             let observation = Observation {
                 map: &self.map,
                 conditions: self.conditions.clone(),
-                sustained_loads: &self.sustained_loads,
+                are_loads_reliable: self.are_loads_reliable,
                 reports,
             };
             match plan_placement(&observation) {
@@ -243,6 +241,30 @@ fn separates_the_leaders_of_hot_shards() {
 }
 
 #[test]
+fn repairs_but_balances_nothing_while_the_loads_are_unreliable() {
+    let mut cluster = Cluster::new(3);
+    cluster.are_loads_reliable = false;
+    cluster.add_node(3);
+    assert_eq!(cluster.start_moves(), 0);
+    cluster.set_condition(0, NodeCondition::Dead);
+    cluster.plan_until_stable();
+    assert_eq!(cluster.count_replicas(0), 0);
+}
+
+#[test]
+fn moves_no_replica_of_the_metadata_group_for_the_load() {
+    let mut cluster = Cluster::new(9);
+    let placement = cluster.map.metadata_group.clone();
+    for (group, report) in &mut cluster.reports {
+        let is_busy = cluster.map.get_placement(*group).unwrap().replicas == placement.replicas;
+        let percent = if *group == GroupId::METADATA { 0 } else { 100 + 25 * u64::from(is_busy) };
+        report.sustained_bytes_per_second = Some(BUSY_BYTES_PER_SECOND * percent / 100);
+    }
+    cluster.plan_until_stable();
+    assert_eq!(cluster.map.metadata_group, placement);
+}
+
+#[test]
 fn moves_replicas_for_a_sustained_load_but_not_for_a_burst() {
     let mut cluster = Cluster::new(6);
     let (hot_shard, hot_load) = (GroupId(0), 20 * BUSY_BYTES_PER_SECOND);
@@ -251,7 +273,9 @@ fn moves_replicas_for_a_sustained_load_but_not_for_a_burst() {
     cluster.reports.get_mut(&hot_shard).unwrap().bytes_per_second = hot_load;
     cluster.plan_until_stable();
     assert_eq!(cluster.count_replicas(busy_node_index), initial_count);
-    cluster.sustained_loads.insert(hot_shard, hot_load);
+    for (group, report) in &mut cluster.reports {
+        report.sustained_bytes_per_second = Some(if *group == hot_shard { hot_load } else { 0 });
+    }
     cluster.plan_until_stable();
     assert!(cluster.count_replicas(busy_node_index) < initial_count / 2);
     cluster.assert_shape(3, 3);
