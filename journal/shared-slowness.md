@@ -31,3 +31,35 @@ stalls of 488 and 451 ms. The new reference is therefore argued and unit-tested,
 The reference first kept each peer's peak with a half-life of 10 s, so that episodes of withheld CPU time would cause no churn. A one-way
 partition between two followers, of about a second, then kept a leader with 60 ms of added delay in place for over 12 s. The half-life is
 now 100 ms, which only carries a delay between lanes.
+
+## Pauses of single threads, and of unequal length
+
+The simulator can now pause each event loop by itself, for log-uniform times. Each row is one run of 40 s with five nodes, 25 shards and 500 inputs/s. An
+election counts once for each shard, and up to nine of them were the return of leaderships after the start.
+
+| Withheld from each node | Pauses up to | Elections before | After | Longest append after |
+|---|---|---|---|---|
+| 50%, or 20%, or 4% to 50% | 128 ms | 0 in 18 runs | Not repeated | 271 ms before |
+| 20%, whole processes | 256 ms | 9, of which 5 for a "slow" leader that was like the others | 4 | 388 ms |
+| 4% to 50% | 256 ms | 14: the two worst nodes lost their shards, and regained them after 30 s | 6 | 484 ms |
+| 50% of one node, 4% of the others | 256 ms | 27 | 22 | 319 ms |
+| 3% or 50%, changing every few seconds | 200 ms | 25 | 31 | 297 ms |
+| 50% | 900 ms | 208, with a p99 of 3 s | 26, and 1 s | 2 s |
+| 50%, three nodes | 900 ms | 99, with a p99 of 2 s | 33, and 2 s | 4 s |
+
+- **The lane's own pauses are the memory that the round trips could not be.** They include no fault of a link, so they can be kept for 20 s. They
+  are advertised within `network_delay`, which keeps a leadership from returning to a node whose pauses continue. This accounts for rows 2 to 5.
+- **It gains nothing in the fifth row.** Those elections are for the first long pause of an episode, which no rule can tell from a freeze, or come
+  before 16 pauses have been seen.
+- **The limit of 400 ms caused the last two rows.** On 300 machines, a shared overload with round trips of 200 to 800 ms had 856 suspicions of
+  silence against 329 of slowness. The limit now follows the reference delay. A floor on the timeout instead would have slowed every failover
+  between distant zones, whose delay causes no gaps.
+- In that overload, the verdict against each node came and went within seconds, and each return doubled its backoff. Only a failure after the end
+  of a backoff does so now.
+
+## The controller in the same run
+
+It moved the metadata group between two nodes every 6 s, for minutes after the load had ended. Each of them kept its own average of the loads
+from when it had led, found itself the more loaded one, and moved the lightest group, and with it the controller. The replicas now measure that
+average, and the metadata group does not move for load. It also changed about 50 placements of shards during the overloads, when reports show
+what was carried and not what was offered. It now waits for 20 s without an unplanned election.

@@ -6,7 +6,8 @@ use tailfold_protocol::MonotonicTime;
 
 /// The wait after a node was last unfit.
 const STABILITY_DURATION: Duration = Duration::from_secs(2);
-/// The wait after a failure that can be invisible while a node does not lead. It doubles with each further one.
+/// The wait after a failure that can be invisible while a node does not lead. It doubles with each
+/// failure that follows its end, and starts again with any other.
 const MIN_BACKOFF: Duration = Duration::from_secs(30);
 const MAX_BACKOFF: Duration = Duration::from_secs(120);
 
@@ -33,7 +34,10 @@ impl Backoff {
     pub fn record_failure(&mut self, now: MonotonicTime) {
         let is_repeated =
             self.failed_at.is_some_and(|time| now < time + self.duration + MAX_BACKOFF);
-        self.duration = if is_repeated { MAX_BACKOFF.min(2 * self.duration) } else { MIN_BACKOFF };
+        if !self.has_recent_failure(now) {
+            self.duration =
+                if is_repeated { MAX_BACKOFF.min(2 * self.duration) } else { MIN_BACKOFF };
+        }
         self.failed_at = Some(now);
     }
 
@@ -66,5 +70,13 @@ mod tests {
             wait_s.unwrap()
         };
         assert_eq!([1, 1, 1, 1, 120].map(&mut measure_wait_s), [30, 60, 120, 120, 30]);
+    }
+
+    #[test]
+    fn the_failures_of_one_overload_do_not_double_it() {
+        let (mut backoff, start) = (Backoff::default(), MonotonicTime(0));
+        (0..=10).for_each(|second| backoff.record_failure(start + Duration::from_secs(second)));
+        let has_ended = |second| backoff.has_ended(start + Duration::from_secs(second));
+        assert!(!has_ended(39) && has_ended(40));
     }
 }

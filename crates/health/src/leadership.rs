@@ -9,7 +9,9 @@
 use std::{collections::BTreeMap, time::Duration};
 
 use tailfold_consensus::RaftNode;
-use tailfold_protocol::{GroupId, MonotonicTime, NodeId, replication::ReplicaId};
+use tailfold_protocol::{
+    GroupId, MonotonicTime, NodeId, delay::is_much_slower, replication::ReplicaId,
+};
 
 use crate::{GroupView, backoff::Backoff};
 
@@ -86,7 +88,13 @@ impl LeadershipPolicy {
                 || health.is_some_and(|health| health.is_cut_off_from_agents);
             // A silent node is slow too, but it proves its recovery without leading.
             backoff.set_degraded(view.now, is_degraded && !view.peers.is_silent(node));
+            // An idle link samples too few pauses to show that they continue, but the node knows.
+            let is_still_slow = backoff.failed_at.is_some()
+                && health.is_some_and(|health| {
+                    is_much_slower(health.network_delay, view.get_own_health().network_delay)
+                });
             let is_ready = view.is_usable(node)
+                && !is_still_slow
                 && !view.peers.is_silent(node)
                 && !voters.iter().any(|voter| view.is_slow_for(node, *voter))
                 && health.is_some_and(|health| !health.is_catching_up && !health.has_damage);

@@ -11,6 +11,7 @@ mod group_view;
 mod leadership;
 mod led_shards;
 mod monitor;
+mod own_pauses;
 mod packet_loss;
 mod peer_delays;
 mod proposal_interval;

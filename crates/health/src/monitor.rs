@@ -2,7 +2,8 @@
 //!
 //! A lane's *network delay* is the median delay of its links. Each link is compared with that, and each
 //! peer's disk with the lane's own, so slowness that all nodes share is no evidence. Nor is a delay
-//! that the other peers have recently had on the lanes that they lead: see [`PeerDelays`]. A peer is *slow*
+//! that the other peers have recently had on the lanes that they lead, or that the lane's own pauses
+//! would cause if it led: see [`PeerDelays`] and [`OwnPauses`]. A peer is *slow*
 //! once one of its delays has been much longer than the reference for a while.
 
 use std::{collections::BTreeMap, time::Duration};
@@ -16,12 +17,15 @@ use tailfold_protocol::{
 
 use crate::{
     PeerDelays,
+    own_pauses::OwnPauses,
     round_trips::{RoundTrips, WINDOW_TICKS},
     silence::SilenceDetector,
 };
 
 /// A longer silence is an outage, and says nothing about the round trips that follow it.
 const MIN_OUTAGE: Duration = Duration::from_secs(1);
+/// The silence after which a link is closed in any case.
+const MAX_SILENCE_TIMEOUT: Duration = Duration::from_secs(2);
 /// The evidence against a peer rises by this much in a tick whose delay is just much longer than the
 /// reference, and in proportion for a longer one. It falls by 1 in any other tick.
 const MIN_EVIDENCE_PER_TICK: u32 = 3;
@@ -62,6 +66,10 @@ fn find_lower_median(mut delays: Vec<Duration>) -> Duration {
 pub struct Monitor {
     policy: TimeoutPolicy,
     peers: BTreeMap<NodeId, PeerMonitor>,
+    /// The median delay of the links, and at least the queueing delay.
+    link_delay: Duration,
+    own_pauses: OwnPauses,
+    /// `link_delay`, and at least the lane's own frequent pause.
     network_delay: Duration,
     /// The median of the peers' recent delays on all lanes.
     shared_delay: Duration,
@@ -72,8 +80,18 @@ pub struct Monitor {
 
 impl Monitor {
     pub fn new(policy: TimeoutPolicy) -> Self {
-        let (peers, network_delay, shared_delay, slow_peers) = Default::default();
-        Self { policy, peers, network_delay, shared_delay, slow_peers, peak_bytes_per_second: 0 }
+        let (peers, link_delay, own_pauses, network_delay, shared_delay, slow_peers) =
+            Default::default();
+        Self {
+            policy,
+            peers,
+            link_delay,
+            own_pauses,
+            network_delay,
+            shared_delay,
+            slow_peers,
+            peak_bytes_per_second: 0,
+        }
     }
 
     /// `probe` is `None` for a frame that waited for a handshake.
@@ -185,10 +203,12 @@ impl Monitor {
             // The reference must not rise later than the delays that are compared with it.
             delays.extend(delay.map(|delay| delay.max(peer.round_trips.get_latest_sample())));
         }
-        self.network_delay = queueing_delay.max(find_lower_median(delays));
-        let reference = self.network_delay.max(self.shared_delay);
+        self.link_delay = queueing_delay.max(find_lower_median(delays));
+        self.network_delay = self.link_delay.max(self.own_pauses.tick(now));
+        let (reference, policy) = (self.get_reference_delay(), self.get_timeout_policy());
         self.slow_peers = NodeMask::default();
         for (&node, peer) in &mut self.peers {
+            peer.silence.set_policy(policy);
             let link_kind = match peer.round_trips.is_lossy() {
                 true => DegradationKind::Retransmissions,
                 false => DegradationKind::RoundTrips,
@@ -222,6 +242,18 @@ impl Monitor {
         }
     }
 
+    /// Returns the delay that a successor would have.
+    fn get_reference_delay(&self) -> Duration {
+        self.network_delay.max(self.shared_delay)
+    }
+
+    /// A link's timeout may follow its gaps up to a delay that would make its peer slow. An election
+    /// for a shorter silence only adds to an overload that all nodes share.
+    pub(crate) fn get_timeout_policy(&self) -> TimeoutPolicy {
+        let slow_delay = compute_slow_delay(self.get_reference_delay());
+        self.policy.raise_limit(slow_delay.min(MAX_SILENCE_TIMEOUT))
+    }
+
     /// Shares this lane's delays with the node's other lanes. Call after [`Self::tick`].
     pub fn exchange_delays(&mut self, now: MonotonicTime, shared: &PeerDelays) {
         let peers = self.peers.iter().filter(|(_, peer)| peer.is_responding(now));
@@ -245,6 +277,10 @@ impl Monitor {
     pub fn list_round_trips(&self) -> impl Iterator<Item = (NodeId, Duration)> {
         let peers = self.peers.iter().filter(|(_, peer)| !peer.silence.is_suspected());
         peers.filter_map(|(node, peer)| Some((*node, peer.round_trips.get_mean_sample()?)))
+    }
+
+    pub(crate) fn get_link_delay(&self) -> Duration {
+        self.link_delay
     }
 
     pub fn get_network_delay(&self) -> Duration {
@@ -278,33 +314,37 @@ mod tests {
 
     /// The link to the other follower has a round trip of 1 ms.
     fn is_leader_slow(inputs_per_second: u64, round_trip_ms: u64) -> bool {
-        is_leader_slow_beside(inputs_per_second, round_trip_ms, Duration::ZERO)
+        is_leader_slow_beside(inputs_per_second, round_trip_ms, [Duration::ZERO; 2])
     }
 
-    /// On the lane that it leads, that follower has `other_lane_delay`.
+    /// On the lane that it leads, that follower has `other_lane_delay`. Every fourth tick of the observer
+    /// is late by `own_pause`.
     fn is_leader_slow_beside(
         inputs_per_second: u64,
         round_trip_ms: u64,
-        other_lane_delay: Duration,
+        [other_lane_delay, own_pause]: [Duration; 2],
     ) -> bool {
         let shared = PeerDelays::default();
         let [follower, leader] = [0, 1].map(|index| NodeId::new(Role::Log, index));
         let mut monitor = Monitor::new(TimeoutPolicy::from_fixed_timeout(MIN_OUTAGE));
         let (mut load, mut now) = (ProposalInterval::default(), MonotonicTime(0));
-        for _ in 0..100 {
+        for index in 0..200 {
+            now = now + own_pause * u32::from(index % 4 == 0);
             for (node, delay_ms) in [(follower, 1), (leader, round_trip_ms)] {
                 let probe = monitor.build_probe(now, node);
                 let reply = probe.map(|probe| LinkProbe { echo: Some((probe.id, 0)), ..probe });
                 let received_at = now + Duration::from_millis(delay_ms);
                 monitor.record_frame(received_at, node, &NodeHealth::default(), reply);
             }
-            now = now + TICK.max(Duration::from_millis(round_trip_ms));
-            load.record_applied_inputs(inputs_per_second / TICKS_PER_SECOND);
-            load.tick(Duration::ZERO..=Duration::MAX);
-            monitor.watch_peer(leader);
-            monitor.tick(now, Duration::ZERO, load.estimate_queueing_delay());
-            shared.exchange_delays(now, [(follower, other_lane_delay)].into_iter());
-            monitor.exchange_delays(now, &shared);
+            for _ in 0..round_trip_ms.div_ceil(TICK.as_millis() as u64) {
+                now = now + TICK;
+                load.record_applied_inputs(inputs_per_second / TICKS_PER_SECOND);
+                load.tick(Duration::ZERO..=Duration::MAX);
+                monitor.watch_peer(leader);
+                monitor.tick(now, Duration::ZERO, load.estimate_queueing_delay());
+                shared.exchange_delays(now, [(follower, other_lane_delay)].into_iter());
+                monitor.exchange_delays(now, &shared);
+            }
         }
         monitor.get_slow_peers().contains(leader)
     }
@@ -318,7 +358,13 @@ mod tests {
 
     #[test]
     fn a_leader_is_not_slow_if_its_successor_is_about_as_slow_where_it_leads() {
-        assert!(!is_leader_slow_beside(0, 40, Duration::from_millis(15)));
-        assert!(is_leader_slow_beside(0, 40, Duration::from_millis(2)));
+        assert!(!is_leader_slow_beside(0, 40, [15, 0].map(Duration::from_millis)));
+        assert!(is_leader_slow_beside(0, 40, [2, 0].map(Duration::from_millis)));
+    }
+
+    #[test]
+    fn a_leader_is_not_slow_if_the_observers_own_pauses_are_about_as_long() {
+        assert!(!is_leader_slow_beside(0, 45, [0, 15].map(Duration::from_millis)));
+        assert!(is_leader_slow_beside(0, 45, [0, 4].map(Duration::from_millis)));
     }
 }

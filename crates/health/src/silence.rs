@@ -41,6 +41,10 @@ impl SilenceDetector {
         self.is_watched = is_watched;
     }
 
+    pub fn set_policy(&mut self, policy: TimeoutPolicy) {
+        self.timeout.set_policy(policy);
+    }
+
     pub fn is_watched(&self) -> bool {
         self.is_watched
     }

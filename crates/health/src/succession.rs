@@ -52,7 +52,7 @@ pub struct Succession {
 }
 
 fn get_pre_vote_interval(view: GroupView<'_>) -> Duration {
-    MIN_PRE_VOTE_INTERVAL.max(view.peers.get_monitor().get_network_delay())
+    MIN_PRE_VOTE_INTERVAL.max(view.peers.get_monitor().get_link_delay())
 }
 
 fn to_ticks(duration: Duration) -> u32 {
@@ -180,9 +180,10 @@ pub fn compute_timeouts(raft: &RaftNode, view: GroupView<'_>) -> Timeouts {
         Some(leader) => to_ticks(view.peers.get_monitor().get_silence_timeout(leader)),
         None => default.lease_ticks + extension_ticks,
     };
+    let outage_ticks = to_ticks(view.peers.get_monitor().get_timeout_policy().min_outage);
     Timeouts {
         lease_ticks: lease_ticks.max(default.lease_ticks),
-        quorum_ticks: default.quorum_ticks.max(2 * lease_ticks),
+        quorum_ticks: default.quorum_ticks.max(2 * lease_ticks).max(outage_ticks),
         transfer_ticks: default.transfer_ticks
             + extension_ticks.min(to_ticks(MAX_TRANSFER_EXTENSION) - 1),
         ..default

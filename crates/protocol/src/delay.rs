@@ -67,6 +67,12 @@ impl TimeoutPolicy {
     pub fn from_fixed_timeout(timeout: Duration) -> Self {
         Self { min: timeout, initial: timeout, max: timeout, min_outage: timeout, factor: 1 }
     }
+
+    /// Raises `max` to `limit`, and `min_outage` in proportion. A fixed timeout stays as it is.
+    pub fn raise_limit(self, limit: Duration) -> Self {
+        let max = if self.min == self.max { self.max } else { self.max.max(limit) };
+        Self { max, min_outage: self.min_outage.mul_f64(max.div_duration_f64(self.max)), ..self }
+    }
 }
 
 /// A multiple of the longest delay that one link has recently shown. Only a new sample can lower it.
@@ -84,6 +90,11 @@ impl AdaptiveTimeout {
         let mut timeout = Self { policy, recent_delays, false_alarms };
         timeout.restart_measurement(now);
         timeout
+    }
+
+    /// Keeps the remembered delays.
+    pub fn set_policy(&mut self, policy: TimeoutPolicy) {
+        self.policy = policy;
     }
 
     /// Applies the initial timeout again, after a time without samples.

@@ -2,7 +2,7 @@
 
 use tailfold_protocol::shard::ShardRequest;
 
-use super::*;
+use super::{catch_up::open_load::OpenLoad, *};
 
 const MS: Duration = Duration::from_millis(1);
 
@@ -122,8 +122,16 @@ fn followers_that_find_the_leader_slow_at_different_times_replace_it() {
 #[test]
 fn a_leader_with_frequent_retransmissions_is_replaced() {
     run_scenario(3, 3, |simulation, nodes| {
-        simulation.world.network.added_delays.insert(nodes[0], (200 * MS, 0.05));
-        assert!(simulation.run_continuous_appends(2 * SECOND)? < SECOND);
+        // With the profile's small limit, a healthy follower can discard appends until its next heartbeat.
+        simulation.world.config.replication.max_unapplied_bytes = 16 << 20;
+        nodes.iter().for_each(|node| simulation.world.kill_process(*node));
+        nodes.iter().try_for_each(|node| simulation.start_node(*node))?;
+        simulation.measure_append_latency(6 * SECOND)?;
+        simulation.world.network.added_delays.insert(simulation.get_leader(), (200 * MS, 0.05));
+        // Appends that wait for each other stop at each loss, and with them the evidence of losses.
+        let mut load = OpenLoad::new(250, 0);
+        load.run_appends(simulation, 2 * SECOND)?;
+        assert!(load.take_latencies(simulation)[2] < SECOND);
         let latency = simulation.run_continuous_appends(8 * SECOND)?;
         assert!(latency < 50 * MS, "an append took {latency:?}");
         Ok(())

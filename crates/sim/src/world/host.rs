@@ -104,6 +104,7 @@ pub struct Host {
     pub added_write_latency: Duration,
     /// If set, the reads and writes of each job delay the later jobs.
     pub limited_disk: Option<super::Device>,
+    pub withheld_cpu: Option<super::WithheldCpu>,
     pub is_disk_full: bool,
     /// Whether an injected fault permits the process to exit with an error.
     pub may_fail: bool,

@@ -7,6 +7,7 @@ mod host;
 mod network;
 mod scheduler;
 mod startup;
+mod withheld_cpu;
 
 use std::{collections::BTreeMap, sync::atomic::Ordering, time::Duration};
 
@@ -24,6 +25,7 @@ pub use self::{
     events::{EventKind, ProtocolEvent},
     host::{DATA_DIRECTORY, Host, Machine, ProcessConfig},
     scheduler::Scheduler,
+    withheld_cpu::WithheldCpu,
 };
 use self::{
     events::EventDetector,
@@ -273,6 +275,13 @@ impl World {
             self.network.expire_connections(&mut self.scheduler);
         }
         let Some((id, task)) = self.scheduler.take_next_task(deadline) else { return Ok(false) };
+        let withheld_cpu = self.hosts.get_mut(&id.node).and_then(|host| host.withheld_cpu.as_mut());
+        if let Some(end) =
+            withheld_cpu.and_then(|cpu| cpu.find_pause_end(&mut self.scheduler, id.lane))
+        {
+            self.scheduler.schedule_task(end, id, task);
+            return Ok(true);
+        }
         let _span = tracing::info_span!("step", time = self.scheduler.now.0, node = %id.node, lane = id.lane).entered();
         self.step_count += 1;
         ensure!(
