@@ -71,12 +71,31 @@ One application appended 150 records of 200 KB at once, on links of 50 Mbit/s, w
 
 Nine calls in ten took at most 0.6 s. The cause of the longest ones was not found.
 
+## A burst of large messages or outputs
+
+`tests/known-issues/measure_burst.py` sends 150 values of 200 KB on links of 50 Mbit/s. These are single runs of release builds on a busy machine, with
+the longest call of another application. The first two rows also had snapshots of the values.
+
+| Windows | Messages | With only the log nodes' links limited | Outputs |
+|---|---|---|---|
+| For inputs only | 10.2 s | | 9.1 s |
+| And for steps in entries | 4.4 s | 1.7 s | 3.4 s |
+| One command for each large step, and the least commit latency instead of the last | | 1.3 to 1.8 s | |
+| And for deliveries | | 1.1 to 1.4 s | |
+| And for an agent's steps | 0.9 s | | 0.5 s |
+
+On the simulator's first-in, first-out links the messages still took 1.2 s, because each commit made room for two more records. A commit that has
+waited in a queue no longer enlarges the window, which costs a slow link 3% of its throughput.
+
+The links' own queues held only 30 ms throughout. The data waited in the sockets: BBR gave each of some 20 connections its share, so a frame
+of 200 KB took 200 ms. Deliveries cannot use the window of the entries, because two nodes would each fill theirs with deliveries that wait for the
+other's. The windows of deliveries and of agents are for one application, because those records can wait for its share at their receiver.
+
 ## What remains
 
 - **Agents' restores are outside the budget.** They are the difference between the last two rows: 0.75 s after the frozen agents
   resumed, the leaders' links were full for 2.7 s while the budget was near zero.
-- **The steps that send a burst of messages** are outside the window for large records. Steps with large deltas would count too, and
-  a window that is too small for them would collapse the main job, which was not measured. Small records have no window either.
+- Small records have no window.
 - Merges and the backup's uploads are outside the budget. An archived part of 8 MiB travels at full speed.
 - A receiver paces the pieces that it requests, but only a window limits the entries that a leader sends to it.
 - **A follower that falls behind briefly now lags for longer,** because its floor needs 0.6 s to become whole. In 30 simulated bursts of

@@ -25,10 +25,8 @@ carried most of the bytes.
 **Cost.** One more commit before a channel's first large delivery in a term, and one more round trip after lost appends. Messages to a
 blocked lane of a running node wait for 6.4 s instead of 0.4 s.
 
-**Still open.** The burst ends, but other applications can wait for over 20 s meanwhile. A leader queues up to 256 appends on a link that all
-groups of its lane share. Leases also expire and leaders change, and the agents send about five times the size of the messages. A window for
-each link has not been tried.
+**Afterward.** The burst ended, but other applications waited for over 20 s meanwhile, until
+[large steps and deliveries had windows](../bulk-traffic.md#a-burst-of-large-messages-or-outputs).
 
 **Tests.** In `abandoned_receivers`: `a_delivery_that_waits_on_a_live_connection_is_sent_once` and
-`the_search_for_a_leader_repeats_no_large_message`. In `flow_control`: `a_late_acknowledgement_repeats_no_queued_append`, and the expected
-failure `a_burst_occupies_a_slow_link_for_at_most_a_second`, which shows the queue and not the calls that wait behind it.
+`the_search_for_a_leader_repeats_no_large_message`. In `flow_control`: `a_late_acknowledgement_repeats_no_queued_append`.

@@ -71,6 +71,8 @@ pub struct Host {
     pub guest_pool: GuestPool,
     pub memory: MemoryAccounts,
     pub replay_budget: ReplayBudget,
+    /// For [`crate::large_steps::LargeSteps`].
+    pub step_windows: tailfold_flow_control::ApplicationWindows,
     /// Wait for [`Self::free_instances`].
     pub discarded_instances: Vec<WorkloadInstance>,
     pub module_downloads: crate::module_downloads::ModuleDownloads,
@@ -118,6 +120,7 @@ impl Host {
             guest_pool: GuestPool::new(config.guest_thread_count),
             memory: MemoryAccounts::new(config.max_instance_bytes as usize),
             replay_budget: ReplayBudget::default(),
+            step_windows: Default::default(),
             discarded_instances: Vec::new(),
             runtime,
             executor,

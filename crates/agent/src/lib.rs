@@ -15,6 +15,7 @@ mod inputs;
 mod instance;
 mod job_queue;
 mod known_leaders;
+mod large_steps;
 mod load;
 mod load_meter;
 mod loop_time;

@@ -37,6 +37,7 @@ pub struct Port {
     pub scratch: Vec<u8>,
     /// The workloads whose assignment was requested and has not arrived.
     pub requested_assignments: BTreeMap<WorkloadIndex, AssignmentRequest>,
+    pub large_steps: crate::large_steps::LargeSteps,
     leader: Target,
     bulk_redial_at: MonotonicTime,
     is_bulk_established: bool,
@@ -56,6 +57,7 @@ impl Port {
             is_report_due: true,
             scratch,
             requested_assignments: BTreeMap::new(),
+            large_steps: Default::default(),
             leader,
             bulk_redial_at,
             is_bulk_established: false,

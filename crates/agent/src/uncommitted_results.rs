@@ -10,6 +10,7 @@
 
 use std::collections::VecDeque;
 
+use tailfold_flow_control::LARGE_RECORD_BYTES;
 use tailfold_protocol::{
     InputOffset, WorkloadIndex,
     codec::{decode_sequence, encode_into},
@@ -131,6 +132,20 @@ impl UncommittedResults {
             + self.get_extras().effect_bytes
             + self.get_extras().delta_bytes
             + self.entries.len() * size_of::<Entry>()
+    }
+
+    /// Returns whether the outputs and messages after `point` are large on average.
+    #[inline]
+    pub fn has_large_records(&self, point: FoldPoint) -> bool {
+        let extras = self.get_extras();
+        self.outputs.len() + extras.effect_bytes >= LARGE_RECORD_BYTES && {
+            let first_index = self.count_entries_through(point);
+            let output_bytes =
+                self.outputs.len() - (self.get_cursor(first_index).1 - self.outputs_start) as usize;
+            let effects = extras.effects.iter().rev().take_while(|effects| effects.start >= point);
+            output_bytes + effects.map(|effects| effects.encoded.len()).sum::<usize>()
+                >= LARGE_RECORD_BYTES * (self.entries.len() - first_index)
+        }
     }
 
     /// Returns whether the workload must stop folding until a commit.

@@ -13,7 +13,7 @@ use std::num::NonZeroU64;
 
 pub use fair_queue::FairQueue;
 pub use memory_shares::{ApplicationCharges, MemoryShares};
-pub use record_window::{LARGE_RECORD_BYTES, RecordWindow, WindowCharge};
+pub use record_window::{ApplicationWindows, LARGE_RECORD_BYTES, RecordWindow, WindowCharge};
 use serde::{Deserialize, Deserializer, de::Error};
 pub use shares::Shares;
 use tailfold_protocol::{AppId, memory::MemoryBudget};
@@ -72,6 +72,8 @@ pub struct Isolation {
     /// For outboxes, sessions, consumer groups, and the inputs and steps that wait for an entry.
     pub buffers: MemoryShares,
     pub large_records: RecordWindow,
+    /// Separate from `large_records`, for which a delivery waits at its receiver.
+    pub large_deliveries: ApplicationWindows,
 }
 
 impl Isolation {
@@ -85,6 +87,7 @@ impl Isolation {
             tables,
             buffers,
             large_records: RecordWindow::default(),
+            large_deliveries: ApplicationWindows::default(),
         }
     }
 

@@ -1,21 +1,23 @@
-//! Limits the large records that all leaders of a node have proposed and not yet committed.
+//! Limits the large records that a node has sent and that have not yet committed: those in its
+//! leaders' entries, in their deliveries to other shards, or in an agent's steps.
 //!
 //! The shards of a node share its link, and the applications of a shard share its log. Whatever a
-//! leader has proposed is therefore ahead of every later input. The window holds what has recently
+//! node has sent is therefore ahead of every later input. The window holds what has recently
 //! committed, so it doubles with each commit on a fast link, and keeps the queue of a slow one short.
 
 use std::{
-    collections::VecDeque,
+    collections::{BTreeMap, VecDeque},
     sync::{Arc, Mutex, MutexGuard},
     time::Duration,
 };
 
-use tailfold_protocol::MonotonicTime;
+use tailfold_protocol::{AppId, MonotonicTime};
 
 /// A command counts if its records have this mean size.
 pub const LARGE_RECORD_BYTES: usize = 16 << 10;
 const MIN_WINDOW_BYTES: usize = 128 << 10;
 /// A commit enlarges the window for this long, plus twice the latency of a commit without a queue.
+/// One that has taken longer than that does not.
 const TARGET_QUEUE_DELAY: Duration = Duration::from_millis(50);
 /// A full window admits a command after this time, so that a stalled shard does not stop the others.
 const MAX_STALL: Duration = Duration::from_secs(2);
@@ -27,7 +29,13 @@ struct WindowState {
     commits: VecDeque<(MonotonicTime, usize)>,
     committed_bytes: usize,
     base_latency: Duration,
-    charged_at: MonotonicTime,
+    charged_at: Option<MonotonicTime>,
+}
+
+impl WindowState {
+    fn get_target_latency(&self) -> Duration {
+        TARGET_QUEUE_DELAY + 2 * self.base_latency
+    }
 }
 
 /// Clones share the window.
@@ -41,14 +49,14 @@ impl RecordWindow {
 
     pub fn has_room(&self, now: MonotonicTime) -> bool {
         let mut state = self.lock_state();
-        let lifetime = TARGET_QUEUE_DELAY + 2 * state.base_latency;
+        let lifetime = state.get_target_latency();
         while let Some((_, size_bytes)) =
             state.commits.pop_front_if(|(time, _)| *time + lifetime <= now)
         {
             state.committed_bytes -= size_bytes;
         }
         state.uncommitted_bytes < MIN_WINDOW_BYTES + state.committed_bytes
-            || now >= state.charged_at + MAX_STALL
+            || state.charged_at.is_none_or(|time| now >= time + MAX_STALL)
     }
 
     /// `commit_latency` is that of the shard's last entry.
@@ -59,10 +67,24 @@ impl RecordWindow {
         commit_latency: Duration,
     ) -> WindowCharge {
         let mut state = self.lock_state();
-        let is_idle = state.uncommitted_bytes == 0 && state.commits.is_empty();
-        state.base_latency = if is_idle { commit_latency } else { state.base_latency };
-        (state.uncommitted_bytes, state.charged_at) = (state.uncommitted_bytes + size_bytes, now);
-        WindowCharge { window: self.clone(), size_bytes }
+        // During a burst, the last entry has waited for the burst itself.
+        let is_idle = state.charged_at.is_none_or(|time| now >= time + MAX_STALL);
+        state.base_latency =
+            if is_idle { commit_latency } else { commit_latency.min(state.base_latency) };
+        (state.uncommitted_bytes, state.charged_at) =
+            (state.uncommitted_bytes + size_bytes, Some(now));
+        WindowCharge { window: self.clone(), size_bytes, charged_at: now }
+    }
+}
+
+/// A window for each application, for records that can wait at their receiver for their application's
+/// share. Clones share the windows.
+#[derive(Clone, Default)]
+pub struct ApplicationWindows(Arc<Mutex<BTreeMap<AppId, RecordWindow>>>);
+
+impl ApplicationWindows {
+    pub fn get_window(&self, app: AppId) -> RecordWindow {
+        self.0.lock().expect("no holder of the lock panics").entry(app).or_default().clone()
     }
 }
 
@@ -70,13 +92,16 @@ impl RecordWindow {
 pub struct WindowCharge {
     window: RecordWindow,
     size_bytes: usize,
+    charged_at: MonotonicTime,
 }
 
 impl WindowCharge {
     pub fn record_commit(self, now: MonotonicTime) {
         let mut state = self.window.lock_state();
-        state.commits.push_back((now, self.size_bytes));
-        state.committed_bytes += self.size_bytes;
+        if now <= self.charged_at + state.get_target_latency() {
+            state.commits.push_back((now, self.size_bytes));
+            state.committed_bytes += self.size_bytes;
+        }
     }
 }
 
@@ -118,8 +143,9 @@ mod tests {
     #[test]
     fn keeps_the_queue_of_a_slow_link_short_and_fills_a_fast_one() {
         let (duration, max_latency) = run_burst(2_000_000, Duration::from_millis(3));
-        assert_eq!(duration.as_secs(), 100);
-        assert!(max_latency < Duration::from_millis(250), "max_latency={max_latency:?}");
+        // One record is in flight, so the link is idle for one latency after each.
+        assert_eq!(duration.as_secs(), 102);
+        assert!(max_latency < Duration::from_millis(110), "max_latency={max_latency:?}");
         for (latency_ms, max_duration_ms) in [(3, 220), (300, 3300)] {
             let (duration, _) = run_burst(1_000_000_000, Duration::from_millis(latency_ms));
             assert!(duration < Duration::from_millis(max_duration_ms), "duration={duration:?}");

@@ -19,7 +19,7 @@ use crate::{
     kafka::KafkaClients,
     profile::Profile,
     traffic::Traffic,
-    world::{ProcessConfig, Scheduler, World},
+    world::{Device, ProcessConfig, Scheduler, World},
 };
 
 /// The client that the checks use. No fault affects it.
@@ -75,6 +75,10 @@ impl Simulation {
         world.network.max_latency = profile.max_network_latency;
         for node in nodes.into_iter().chain([OBSERVER]) {
             world.start_process(node)?;
+        }
+        if profile.variant == crate::Variant::LimitedDevices {
+            let (link, disk) = (Device::new_link(1_500_000), Device::new_disk(125_000_000, 3000));
+            world.limit_bandwidth(Some(link), Some(disk));
         }
         let history = Recording::new(profile.workload_count, profile.get_retention().audit_horizon);
         let traffic = Traffic::new(profile.workload_count);

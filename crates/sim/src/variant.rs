@@ -50,11 +50,16 @@ pub enum Variant {
     Payments,
     /// Both `restore` and `payments`. Producers resend during each restored cluster's pause
     RestoredPayments,
+    /// Like `restore`, on links of 12 Mbit/s and disks of 3,000 operations/s
+    LimitedDevices,
 }
 
 impl Variant {
     pub(crate) fn has_restores(self) -> bool {
-        matches!(self, Self::Restore | Self::RestoredTransfers | Self::RestoredPayments)
+        matches!(
+            self,
+            Self::Restore | Self::RestoredTransfers | Self::RestoredPayments | Self::LimitedDevices
+        )
     }
 
     pub(crate) fn has_payments(self) -> bool {
@@ -85,6 +90,7 @@ impl Variant {
             | Self::Payments
             | Self::RestoredPayments
             | Self::Restore
+            | Self::LimitedDevices
             | Self::Waits
             | Self::Runaway
             | Self::RestoredTransfers => None,

@@ -57,12 +57,15 @@ impl ApplicationQueues {
 
     fn is_ready(&self, scope: &Scope<'_>, condition: WakeCondition) -> bool {
         let (app, priority, memory) = (self.app, self.priority, &scope.host.memory);
+        let has_result_space = || scope.usage.get(app).has_result_space(false);
+        let has_window_room = || scope.host.step_windows.get_window(app).has_room(scope.now);
         !self.get_queue(condition).is_empty()
             && match condition {
                 WakeCondition::Fetch => scope.fetcher.has_capacity(app, priority),
-                WakeCondition::ResultSpace | WakeCondition::ResendSpace => {
-                    scope.usage.get(app).has_result_space(false)
-                }
+                WakeCondition::ResultSpace => has_result_space(),
+                // Results that wait for the window would keep the space from other workloads.
+                WakeCondition::ResendSpace => has_result_space() && has_window_room(),
+                WakeCondition::StepWindow => has_window_room(),
                 WakeCondition::RestoreMemory => memory.can_begin_restore(app, priority),
                 WakeCondition::InstanceMemory => memory.can_create_instance(app, priority),
                 WakeCondition::Retry => self.due_retry_count > 0,
@@ -215,6 +218,7 @@ impl Queues {
         let resources = [
             (WakeCondition::ResultSpace, ThrottledResource::Steps),
             (WakeCondition::ResendSpace, ThrottledResource::Steps),
+            (WakeCondition::StepWindow, ThrottledResource::Steps),
             (WakeCondition::RestoreMemory, ThrottledResource::Memory),
             (WakeCondition::InstanceMemory, ThrottledResource::Memory),
         ];

@@ -92,6 +92,8 @@ pub struct Slot {
     /// Whether results from an earlier assignment wait for space among the application's uncommitted
     /// results. Until then they are not sent, and the instance folds nothing.
     is_awaiting_resend: bool,
+    /// Whether the next step has large records, and their window was full.
+    is_awaiting_window: bool,
     is_ready_notice_due: bool,
     has_requested_standby: bool,
     /// Whether the last folded inputs were within the event loop's allowance.
@@ -153,6 +155,7 @@ impl Slot {
             sent: FoldPoint::default(),
             is_awaiting_verdicts: false,
             is_awaiting_resend: false,
+            is_awaiting_window: false,
             is_ready_notice_due: false,
             has_requested_standby: false,
             next_boundary_offset: InputOffset(0),
@@ -223,6 +226,7 @@ impl Slot {
             self.close_account(scope);
             self.key = assignment.key.as_str().into();
         }
+        scope.port.large_steps.forget_steps(self.index);
         self.adopt_revision(scope, &assignment);
         self.snapshot.handle_assignment(&assignment);
         if assignment.input_tail > self.input_tail {
@@ -251,6 +255,7 @@ impl Slot {
 
     pub fn release(&mut self, scope: &mut Scope<'_>) {
         self.refuse_queries(scope);
+        scope.port.large_steps.forget_steps(self.index);
         (self.role, self.used_at, self.inputs) = (None, scope.now, InputQueue::default());
         self.deltas.clear_queue();
         self.cancel_snapshot();
@@ -290,6 +295,7 @@ impl Slot {
     #[inline]
     pub fn handle_commit(&mut self, scope: &mut Scope<'_>, point: FoldPoint) -> bool {
         self.committed = self.committed.max(point);
+        scope.port.large_steps.record_commit(scope.now, self.index, point);
         self.has_committed =
             matches!(self.instance, InstanceState::Present(_) | InstanceState::InJob { .. });
         if let InstanceState::Present(instance) = &mut self.instance
@@ -315,6 +321,7 @@ impl Slot {
         position: Position,
     ) {
         scope.host.metrics.refused_steps.increment(1);
+        scope.port.large_steps.forget_steps(self.index);
         if verdict == StepVerdict::Invalid {
             self.handle_failure(
                 scope,
@@ -343,6 +350,7 @@ impl Slot {
         is_snapshot_point: bool,
         is_tracked: bool,
     ) {
+        scope.port.large_steps.record_commit(scope.now, self.index, position.get_point());
         self.deltas.record_progress(is_tracked);
         if !is_tracked && !self.is_owner() {
             self.get_instance().into_iter().for_each(|instance| instance.workload.stop_tracking());
@@ -370,7 +378,7 @@ impl Slot {
     /// Checks the instance against the committed position, and sends its new steps and notices.
     #[inline]
     pub fn flush_results(&mut self, scope: &mut Scope<'_>) {
-        self.inline_ns = 0;
+        (self.inline_ns, self.is_awaiting_window) = (0, false);
         if self.unverified.is_some() {
             self.verify_position(scope);
         }
@@ -399,7 +407,14 @@ impl Slot {
             };
             while can_send && !self.is_awaiting_verdicts && self.sent < results.get_end() {
                 assert!(self.sent >= self.committed, "a step would resend committed results");
+                let window = (results.has_large_records(self.sent))
+                    .then(|| scope.host.step_windows.get_window(self.app));
+                if window.as_ref().is_some_and(|window| !window.has_room(scope.now)) {
+                    self.is_awaiting_window = true;
+                    break;
+                }
                 let steps = &mut port.report.steps;
+                let start_bytes = steps.get_size_bytes();
                 self.sent = results.encode_step(
                     (self.index, self.revision),
                     self.sent,
@@ -407,6 +422,11 @@ impl Slot {
                     &mut port.scratch,
                     steps,
                 );
+                if let Some(window) = window {
+                    let (step, size_bytes) =
+                        ((self.index, self.sent), steps.get_size_bytes() - start_bytes);
+                    port.large_steps.record_step(scope.now, &window, step, size_bytes);
+                }
                 if steps.get_size_bytes() >= MAX_REPORT_BYTES {
                     port.send_report(scope.network);
                 }

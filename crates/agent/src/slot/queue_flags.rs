@@ -14,6 +14,8 @@ pub enum WakeCondition {
     /// The same, for the results of an earlier assignment. A new leader assigns every held sender
     /// at once, so these take turns with the other slots instead of preceding them.
     ResendSpace,
+    /// Room in its application's window for large steps.
+    StepWindow,
     /// Memory for a snapshot.
     RestoreMemory,
     /// Memory for the instance of a restore that has begun.
@@ -25,11 +27,12 @@ pub enum WakeCondition {
 }
 
 impl WakeCondition {
-    pub const QUEUED: [Self; 7] = [
+    pub const QUEUED: [Self; 8] = [
         Self::Run,
         Self::Fetch,
         Self::ResultSpace,
         Self::ResendSpace,
+        Self::StepWindow,
         Self::RestoreMemory,
         Self::InstanceMemory,
         Self::Retry,

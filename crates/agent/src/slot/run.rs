@@ -26,6 +26,7 @@ impl Slot {
             InstanceState::Absent if had_instance => WakeCondition::Retry,
             // A standby has reached a snapshot point, and continues to the next.
             InstanceState::Present(_) if self.get_fold_limit() > fold_limit => WakeCondition::Run,
+            InstanceState::Present(_) if self.is_awaiting_window => WakeCondition::StepWindow,
             _ => WakeCondition::Event,
         };
         let condition = condition.min(self.advance_snapshot(scope));
@@ -41,6 +42,7 @@ impl Slot {
                 instance.is_capturing
                     || self.snapshot.is_deferred
                     || self.is_awaiting_resend
+                    || self.is_awaiting_window
                     || self.queries.is_some()
                     || instance.get_offset() < self.input_tail
             }

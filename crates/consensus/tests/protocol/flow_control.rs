@@ -135,23 +135,3 @@ fn a_late_acknowledgement_repeats_no_queued_append() {
         assert_eq!(follower, leader, "is_rest_lost={is_rest_lost}");
     }
 }
-
-/// Known issue: the groups of a lane share a link, so their entries wait behind these appends.
-#[test]
-#[should_panic(expected = "delays the link's other groups")]
-fn a_burst_occupies_a_slow_link_for_at_most_a_second() {
-    const BYTES_PER_SECOND: usize = 50_000_000 / 8;
-    let mut group = Group::new(3, 3);
-    group.update_raft(0, |raft| raft.campaign());
-    group.deliver_all(&[0, 1, 2]);
-    for _ in 0..150 {
-        group.update_raft(0, |raft| {
-            _ = raft.propose_entry(EntryKind::Command, vec![0; 200_000].into())
-        });
-    }
-    let queued_bytes = count_entry_bytes(&group.links[&(0, 1)]);
-    assert!(
-        queued_bytes <= BYTES_PER_SECOND,
-        "a queue of {queued_bytes} bytes delays the link's other groups"
-    );
-}

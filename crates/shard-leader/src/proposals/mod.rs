@@ -20,7 +20,7 @@ use std::{
 };
 
 use bytes::Bytes;
-use tailfold_flow_control::{Isolation, Tenant, WindowCharge, WorkClass};
+use tailfold_flow_control::{ApplicationWindows, Isolation, Tenant, WindowCharge, WorkClass};
 use tailfold_protocol::{
     AppId, ConnectionId, Digest, Error, MonotonicTime, Timestamp, WorkloadIndex,
     codec::{encode_into, encode_into_in, write_version_marker},
@@ -178,6 +178,10 @@ impl Proposals {
         Ok(())
     }
 
+    pub(super) fn get_delivery_windows(&self) -> &ApplicationWindows {
+        &self.isolation.large_deliveries
+    }
+
     pub(super) fn has_queued_timers(&self, app: AppId) -> bool {
         self.inputs.has_commands(Tenant::new(WorkClass::Timers, Some(app)))
     }
@@ -278,14 +282,10 @@ impl Proposals {
         let can_propose = !self.is_pipeline_full() && context.consensus.can_propose();
         if can_propose && let Some(time) = context.consensus.get_majority_time(context.now) {
             let mut content = self.take_control_commands();
-            content.is_full |= self.agent_queue.take_commands(credit, &mut content.commands);
+            let commit_latency = context.consensus.get_commit_latency();
+            self.agent_queue.take_commands(credit, commit_latency, &mut content);
             if is_due {
-                self.take_inputs(
-                    store,
-                    credit,
-                    context.consensus.get_commit_latency(),
-                    &mut content,
-                );
+                self.take_inputs(store, credit, commit_latency, &mut content);
             }
             self.inputs.start_searches(now, &self.isolation.shares, &**context.executor);
             if !content.commands.is_empty() {

@@ -20,6 +20,7 @@ use std::{
     time::Duration,
 };
 
+use tailfold_flow_control::{ApplicationWindows, LARGE_RECORD_BYTES, WindowCharge};
 use tailfold_protocol::{
     AppId, ConnectionId, Error, GroupId, MonotonicTime, NodeId, RequestId, Timestamp,
     message::{Message, Request, Response},
@@ -67,6 +68,8 @@ struct Attempt {
     timeout: Duration,
     /// When the node's reachability is checked next.
     deadline: MonotonicTime,
+    /// For large messages.
+    window_charge: Option<WindowCharge>,
 }
 
 #[derive(Default)]
@@ -74,6 +77,8 @@ struct ChannelProgress {
     /// The last message that has a receipt, committed or not.
     delivered_id: MessageId,
     is_in_flight: bool,
+    /// Whether the next delivery has large messages, and waits for the sender's window.
+    awaits_window: bool,
     /// Whether the last attempt got a receipt.
     is_leader_known: bool,
     /// When the last delivery that got a receipt was sent.
@@ -136,7 +141,7 @@ impl Relay {
         if self.scanned_time != state.time || self.next_scan_at.is_some_and(|time| time <= now) {
             self.scanned_time = state.time;
             self.expire_attempts(context);
-            let retry_at = self.start_deliveries(context, state);
+            let retry_at = self.start_deliveries(context, state, proposals.get_delivery_windows());
             let timeout_at = self.attempts.values().map(|attempt| attempt.deadline).min();
             self.next_scan_at = select_earliest(retry_at, timeout_at);
         }
@@ -190,6 +195,7 @@ impl Relay {
         &mut self,
         context: &mut Context<'_>,
         state: &ShardState,
+        windows: &ApplicationWindows,
     ) -> Option<MonotonicTime> {
         let (now, mut retry_at) = (context.now.monotonic, None);
         let mut due_times = BTreeMap::from_iter(self.receivers.list_probes());
@@ -226,11 +232,9 @@ impl Relay {
             if progress.is_in_flight {
                 continue;
             } else if due_at <= now
+                && (!progress.awaits_window || windows.get_window(key.sender).has_room(now))
                 && let Some(peer) = self.connections.connect_to_leader(context, key.target)
             {
-                progress.is_in_flight = true;
-                self.last_request_id = self.last_request_id + 1;
-                report_lost_messages(context, state, key, progress.delivered_id);
                 let is_probe = !progress.is_leader_known;
                 let size_bytes = if is_probe { SMALL_DELIVERY_BYTES } else { share_bytes };
                 let mut delivery =
@@ -239,6 +243,22 @@ impl Relay {
                     (delivery.messages, delivery.last_id) =
                         (Default::default(), progress.delivered_id);
                 }
+                let size_bytes = delivery.messages.get_size_bytes();
+                let is_large = size_bytes >= LARGE_RECORD_BYTES
+                    && delivery.messages.iter().nth(size_bytes / LARGE_RECORD_BYTES).is_none();
+                let window = is_large.then(|| windows.get_window(key.sender));
+                progress.awaits_window =
+                    window.as_ref().is_some_and(|window| !window.has_room(now));
+                if progress.awaits_window {
+                    retry_at = select_earliest(retry_at, Some(now + RETRY_DELAY));
+                    continue;
+                }
+                let commit_latency = context.consensus.get_commit_latency();
+                let window_charge =
+                    window.map(|window| window.charge_command(now, size_bytes, commit_latency));
+                progress.is_in_flight = true;
+                self.last_request_id = self.last_request_id + 1;
+                report_lost_messages(context, state, key, progress.delivered_id);
                 let request = match self.connections.needs_forwarding(context, key.target) {
                     true => Request::ForwardMessages(delivery),
                     false => Request::Shard(ShardRequest::DeliverMessages(delivery)),
@@ -258,6 +278,7 @@ impl Relay {
                         advanced_at: now,
                         timeout,
                         deadline: now + timeout,
+                        window_charge,
                     },
                 );
             } else {
@@ -319,7 +340,7 @@ impl Relay {
         (self.attempts.range_mut(id..).map(|(_, attempt)| attempt))
             .filter(|attempt| attempt.peer.connection == connection)
             .for_each(|attempt| attempt.advanced_at = now);
-        let Some(attempt) = self.attempts.remove(&id) else { return };
+        let Some(mut attempt) = self.attempts.remove(&id) else { return };
         let receipt = match result {
             Ok(Response::Shard(ShardResponse::Delivered(receipt))) => receipt,
             Ok(_) => {
@@ -350,6 +371,7 @@ impl Relay {
             let cause = format!("{node} lacks the last override of shard {target}");
             return self.record_failure(now, &attempt, Error::Unavailable(cause));
         }
+        attempt.window_charge.take().into_iter().for_each(|charge| charge.record_commit(now));
         self.receivers.record_load(now, attempt.channel, receipt.receiver_load);
         let progress = self.channels.entry(attempt.channel).or_default();
         if receipt.last_id > progress.delivered_id {

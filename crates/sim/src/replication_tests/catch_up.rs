@@ -1,7 +1,9 @@
 //! A follower that is behind its leader's log fetches a checkpoint.
 
 mod bulk_traffic;
-mod open_load;
+mod bursts;
+pub(super) mod open_load;
+mod withheld_cpu;
 
 use super::*;
 

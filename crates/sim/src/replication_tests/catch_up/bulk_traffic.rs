@@ -117,3 +117,11 @@ fn a_node_is_rebuilt_from_limited_disks_without_delaying_appends() -> Result<(),
     assert!(duration < 10 * SECOND, "the rebuild took {duration:.1?}");
     simulation.require_convergence()
 }
+
+#[test]
+fn random_faults_moves_and_restores_end_on_limited_links_and_disks() {
+    for seed in 0..SEED_COUNT {
+        let result = crate::run_variant(seed, crate::Variant::LimitedDevices);
+        result.unwrap_or_else(|violation| panic!("seed {seed}: {violation}"));
+    }
+}
