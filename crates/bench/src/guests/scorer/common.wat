@@ -26,17 +26,21 @@
                         (i32.const 16))
              (memory.size)))))
 
-(func $store_words (param $count i64)
-  (local $position i64) (local $end i64) (local $word i64) (local $sum i64)
-  (local.set $position (call $get_next_position))
+;; Visits the next $count positions at intervals of $step, which is at most $count and coprime to it.
+(func $store_words (param $count i64) (param $step i64)
+  (local $start i64) (local $position i64) (local $end i64) (local $word i64) (local $sum i64)
+  (local.set $start (local.tee $position (call $get_next_position)))
   (local.set $end (i64.add (local.get $position) (local.get $count)))
   (local.set $sum (i64.load offset=32 (global.get $state)))
   (loop $words
     (local.set $word (call $mix_word (i64.add (i64.load offset=8 (global.get $state)) (local.get $position))))
     (local.set $sum (i64.sub (i64.add (local.get $sum) (local.get $word))
                              (call $replace_oldest_word (local.get $position) (local.get $word))))
-    (br_if $words (i64.lt_u (local.tee $position (i64.add (local.get $position) (i64.const 1)))
-                            (local.get $end))))
+    (local.set $position (i64.add (local.get $position) (local.get $step)))
+    (local.set $position
+      (i64.sub (local.get $position)
+               (select (local.get $count) (i64.const 0) (i64.ge_u (local.get $position) (local.get $end)))))
+    (br_if $words (i64.ne (local.get $position) (local.get $start))))
   (i64.store offset=16 (global.get $state) (local.get $end))
   (i64.store offset=32 (global.get $state) (local.get $sum)))
 
@@ -65,7 +69,7 @@
       (i64.store offset=8 (global.get $state) (call $get_hash))
       (i64.store offset=24 (global.get $state) (i64.load32_u (i32.const 12)))
       (call $reserve_state (call $get_state_bytes))
-      (call $store_words (call $get_word_count))
+      (call $store_words (call $get_word_count) (call $compute_fill_step))
       (call $finish_table)))
   (call $update_hash (call $advance_generator (call $get_hash) (i32.load (i32.const 8))))
   (local.set $distance (i64.const 1))
@@ -78,7 +82,7 @@
     (then (call $update_hash
       (i64.load offset=4096
         (i32.shl (i32.wrap_i64 (i64.rem_u (call $get_hash) (i64.load32_u (i32.const 20)))) (i32.const 3))))))
-  (call $store_words (i64.load32_u (i32.const 16)))
+  (call $store_words (i64.load32_u (i32.const 16)) (i64.const 1))
   (if (i32.load (i32.const 24))
     (then (call $update_hash (i64.sub (call $sum_words) (i64.load offset=32 (global.get $state))))))
   (call $emit (global.get $state) (i32.const 32)))

@@ -73,6 +73,8 @@
   (call $add_used_count (i32.const 1))
   (local.get $oldest_word))
 
+(func $compute_fill_step (result i64) (i64.const 1))
+
 ;; Starts at a random phase between two rehashes, so that a short run has them at their steady rate.
 (func $finish_table
   (call $add_used_count
