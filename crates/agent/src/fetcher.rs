@@ -1,7 +1,7 @@
 //! An agent's outstanding reads from one shard: histories, snapshot chunks and modules.
 
 use std::{
-    collections::{BTreeMap, BTreeSet, VecDeque},
+    collections::{BTreeMap, BTreeSet},
     time::Duration,
 };
 
@@ -13,6 +13,7 @@ use tailfold_protocol::{
     machine::Network,
     message::{Message, Request, Response},
     shard::{ShardRequest, ShardResponse, WorkloadQuery, WorkloadRef},
+    shortest_first::ShortestFirstQueue,
 };
 
 use crate::{
@@ -23,7 +24,8 @@ use crate::{
 const MAX_HISTORY_REQUESTS: usize = 64;
 /// Bounds what one large state makes the following requests reserve, and so evict.
 const MAX_RESERVED_BYTES: usize = 4 << 20;
-const MAX_CHUNK_REQUESTS: usize = 16;
+/// An application's outstanding chunk requests in a shard, by [`Priority`].
+const MAX_CHUNK_REQUESTS: [usize; 2] = [16, 4];
 /// The answer size on the main connection. Longer histories continue on the bulk connection.
 const FIRST_PAGE_BYTES: u32 = 128 << 10;
 const BULK_PAGE_BYTES: u32 = 1 << 20;
@@ -32,14 +34,28 @@ const REQUEST_TIMEOUT: Duration = Duration::from_secs(5);
 /// The subject of a request on the bulk connection.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Resource {
-    Module { app: AppId, deployment: DeploymentId },
-    Chunk { app: AppId, workload: WorkloadIndex, offset: ChunkOffset, priority: Priority },
+    Module {
+        app: AppId,
+        deployment: DeploymentId,
+    },
+    /// `remaining_count` chunks of the snapshot start with this one.
+    Chunk {
+        app: AppId,
+        workload: WorkloadIndex,
+        offset: ChunkOffset,
+        priority: Priority,
+        remaining_count: usize,
+    },
 }
 
 impl Resource {
-    fn get_app(&self) -> AppId {
-        let (Self::Module { app, .. } | Self::Chunk { app, .. }) = self;
-        *app
+    fn find_chunk_queue(&self) -> Option<(Priority, AppId)> {
+        let Self::Chunk { app, priority, .. } = *self else { return None };
+        Some((priority, app))
+    }
+
+    fn is_chunk_of(&self, index: WorkloadIndex) -> bool {
+        matches!(self, Self::Chunk { workload, .. } if *workload == index)
     }
 }
 
@@ -60,8 +76,8 @@ pub struct Fetcher {
     history_counts: ApplicationTable<[usize; 2]>,
     /// The memory of each application's last restore, which its next one probably needs too.
     restore_sizes: ApplicationTable<usize>,
-    /// The chunks that are not yet requested. Those that an input waits for precede a standby's.
-    queued: BTreeMap<AppId, VecDeque<Resource>>,
+    /// The chunks that are not yet requested.
+    queued: BTreeMap<(Priority, AppId), ShortestFirstQueue<Resource>>,
     /// The modules that the shard needs, and of which it has no request outstanding.
     needed_modules: BTreeSet<(AppId, DeploymentId)>,
     sent: BTreeMap<RequestId, (Resource, MonotonicTime)>,
@@ -133,11 +149,11 @@ impl Fetcher {
 
     pub fn request_resource(&mut self, resource: Resource) {
         match resource {
-            Resource::Chunk { app, priority, .. } => {
-                let queue = self.queued.entry(app).or_default();
-                let is_earlier = |queued: &Resource| matches!(queued, Resource::Chunk { priority: other, .. } if *other <= priority);
-                queue.insert(queue.partition_point(is_earlier), resource);
-            }
+            Resource::Chunk { app, priority, remaining_count, .. } => self
+                .queued
+                .entry((priority, app))
+                .or_default()
+                .push(remaining_count as u64, resource),
             Resource::Module { .. } if self.sent.values().any(|(sent, _)| *sent == resource) => {}
             Resource::Module { app, deployment } => {
                 self.needed_modules.insert((app, deployment));
@@ -145,11 +161,25 @@ impl Fetcher {
         }
     }
 
-    pub fn cancel_chunks(&mut self, app: AppId, index: WorkloadIndex) {
-        if let Some(queue) = self.queued.get_mut(&app) {
-            queue.retain(
-                |queued| !matches!(queued, Resource::Chunk { workload, .. } if *workload == index),
-            );
+    /// Removes the workload's queued requests of `priority`, and returns them.
+    pub fn cancel_chunks(
+        &mut self,
+        app: AppId,
+        index: WorkloadIndex,
+        priority: Priority,
+    ) -> Vec<Resource> {
+        let queue = self.queued.get_mut(&(priority, app));
+        let cancelled = queue.map(|queue| queue.extract_items(|queued| queued.is_chunk_of(index)));
+        cancelled.into_iter().flatten().map(|(_, resource)| resource).collect()
+    }
+
+    /// Makes the workload's queued requests live. The leader does that for those that it has received.
+    pub fn promote_chunks(&mut self, app: AppId, index: WorkloadIndex) {
+        for mut resource in self.cancel_chunks(app, index, Priority::Bulk) {
+            if let Resource::Chunk { priority, .. } = &mut resource {
+                *priority = Priority::Live;
+            }
+            self.request_resource(resource);
         }
     }
 
@@ -217,13 +247,14 @@ impl Fetcher {
             }
             range.is_none()
         });
-        for (app, queue) in queued {
-            while let Some(&resource @ Resource::Chunk { workload, offset, .. }) = queue.front()
-                && sent.values().filter(|(sent, _)| sent.get_app() == *app).count()
-                    < MAX_CHUNK_REQUESTS
+        for (&key @ (priority, _), queue) in queued {
+            let is_same_queue = |(sent, _): &&(Resource, _)| sent.find_chunk_queue() == Some(key);
+            while !queue.is_empty()
+                && sent.values().filter(is_same_queue).count()
+                    < MAX_CHUNK_REQUESTS[priority as usize]
                 && let Some(connection) = port.open_bulk(now, network)
+                && let Some(resource @ Resource::Chunk { workload, offset, .. }) = queue.pop()
             {
-                queue.pop_front();
                 let (workload, query) =
                     (WorkloadRef::Index(workload), WorkloadQuery::Chunk { offset });
                 send_request(

@@ -13,7 +13,7 @@ use tailfold_protocol::{
     deployment::Deployment,
     machine::{Executor, Job, JobClass},
 };
-use tailfold_runtime::{EncodedSnapshot, Program, Runtime, RuntimeError};
+use tailfold_runtime::{EncodedSnapshot, Program, Runtime, RuntimeError, SnapshotDecoder};
 
 use crate::{
     AgentConfig,
@@ -32,8 +32,16 @@ pub enum Completion {
     Workload { shard: GroupId, workload: WorkloadIndex, result: JobResult },
 }
 
+/// What a job of the guest pool returns to its slot.
+pub enum JobOutput {
+    /// A fold returns its remaining inputs.
+    Instance(Box<WorkloadInstance>, FoldCost, Option<InputRun>),
+    /// A restore needs further chunks.
+    Decoder(Box<SnapshotDecoder>),
+}
+
 pub enum JobResult {
-    /// A restore or a fold has ended. A fold returns its remaining inputs.
+    /// A job of the guest pool has ended.
     Returned {
         job_id: u64,
         request: JobRequest,
@@ -41,7 +49,7 @@ pub enum JobResult {
         cpu_time: Option<Duration>,
         /// Whether the job did nothing but fold.
         is_fold: bool,
-        result: Result<(Box<WorkloadInstance>, FoldCost, Option<InputRun>), RuntimeError>,
+        result: Result<JobOutput, RuntimeError>,
     },
     Encoded(EncodedSnapshot),
 }
@@ -186,8 +194,12 @@ impl Host {
         let discarded = std::mem::take(&mut self.discarded_instances);
         let sizes = discarded.iter().map(|instance| instance.workload.estimate_resident_bytes());
         if sizes.sum::<usize>() > 256 << 10 {
-            self.executor.spawn(JobClass::Foreground, Box::new(move || drop(discarded)));
+            self.drop_in_job(discarded);
         }
+    }
+
+    pub fn drop_in_job(&self, value: impl Send + 'static) {
+        self.executor.spawn(JobClass::Foreground, Box::new(move || drop(value)));
     }
 
     /// Returns the program if it is compiled, and exempts it from the next eviction.

@@ -38,6 +38,8 @@ const SAMPLE_GROWTH_DIVISOR: usize = 256;
 pub struct Footprint {
     pub slot_bytes: usize,
     pub instance_bytes: usize,
+    /// The part of `instance_bytes` that a restore has yet to write.
+    pub unallocated_bytes: usize,
     /// For a restore that has not created its instance.
     pub restore_bytes: usize,
     pub input_bytes: usize,
@@ -67,6 +69,8 @@ struct ProcessMemory {
 pub struct MemoryAccounts {
     footprints: ApplicationTable<Footprint>,
     total_bytes: usize,
+    /// Of all applications. They count like resident bytes.
+    unallocated_bytes: usize,
     instance_count: usize,
     /// The growth of instances since the last sample of the resident size.
     unsampled_bytes: usize,
@@ -84,6 +88,7 @@ impl MemoryAccounts {
         Self {
             footprints,
             total_bytes,
+            unallocated_bytes: 0,
             instance_count: 0,
             unsampled_bytes: 0,
             victim_bytes: 0,
@@ -109,8 +114,8 @@ impl MemoryAccounts {
         }
         (process.next_sample_at, self.unsampled_bytes) = (now + SAMPLE_INTERVAL, 0);
         process.charge.resize((process.read_resident_bytes)());
-        let (total_bytes, used_bytes) =
-            (self.total_bytes as f64, process.budget.get_used_bytes().max(1) as f64);
+        let used_bytes = process.budget.get_used_bytes() + self.unallocated_bytes;
+        let (total_bytes, used_bytes) = (self.total_bytes as f64, used_bytes.max(1) as f64);
         let scale = (total_bytes / used_bytes).clamp(0.5, 16.0);
         let limit_bytes = total_bytes + (budget_bytes as f64 - used_bytes) * scale;
         self.limit_bytes = self.max_limit_bytes.min(limit_bytes.max(1.0) as usize);
@@ -135,6 +140,8 @@ impl MemoryAccounts {
         sum.instance_bytes = sum.instance_bytes + new.instance_bytes - old.instance_bytes;
         sum.restore_bytes = sum.restore_bytes + new.restore_bytes - old.restore_bytes;
         sum.input_bytes = sum.input_bytes + new.input_bytes - old.input_bytes;
+        self.unallocated_bytes =
+            self.unallocated_bytes + new.unallocated_bytes - old.unallocated_bytes;
         let growth_bytes = new.instance_bytes.saturating_sub(old.instance_bytes);
         self.unsampled_bytes = self.unsampled_bytes.saturating_add(growth_bytes);
         self.instance_count += usize::from(new.instance_bytes > 0);

@@ -8,6 +8,7 @@ mod agent_table;
 
 mod backlogs;
 
+mod chunk_reads;
 mod config;
 mod connector;
 mod deltas;
@@ -33,6 +34,7 @@ use std::{collections::BTreeMap, time::Duration};
 pub use self::{
     affinity::{HomeAgents, select_home_agents},
     backlogs::Backlog,
+    chunk_reads::ChunkRequest,
     config::{DispatchConfig, TakeoverPolicy},
     planner::{Fitness, PLANNING_INTERVAL, PlanSummary, Planner, WorkloadOwner},
     workload_map::WorkloadMap,
@@ -58,6 +60,7 @@ use tailfold_storage::GroupStore;
 
 use self::{
     agent_table::{AgentTable, LinkIndex},
+    chunk_reads::ChunkReader,
     connector::AgentConnector,
     deltas::DeltaAnnouncer,
     detector::FailureDetector,
@@ -142,6 +145,7 @@ pub struct Dispatcher {
 
     dormancy_scanner: DormancyScanner,
     fragmentation_scanner: FragmentationScanner,
+    chunk_reader: ChunkReader,
     restore_reader: RestoreReader,
     delta_announcer: DeltaAnnouncer,
     /// Of the latest deployment of each application that this leader has announced.
@@ -191,6 +195,7 @@ impl Dispatcher {
 
             dormancy_scanner: DormancyScanner::default(),
             fragmentation_scanner: FragmentationScanner::default(),
+            chunk_reader: ChunkReader::default(),
             restore_reader: RestoreReader::default(),
             delta_announcer: DeltaAnnouncer::default(),
             preparations: BTreeMap::new(),
@@ -373,6 +378,7 @@ impl Dispatcher {
 
     pub fn handle_disconnection(&mut self, context: &mut Context<'_>, connection: ConnectionId) {
         self.upload_grants.handle_disconnection(connection);
+        self.chunk_reader.cancel_requests(connection);
         let Some(index) = self.find_link(connection) else { return };
         let agent_table = &mut self.router.agent_table;
         if agent_table.get_link(index).health.has_lease {
@@ -395,6 +401,8 @@ impl Dispatcher {
         shard: ShardAccess<'_>,
     ) -> Option<MonotonicTime> {
         let state = shard.state;
+        let chunk_deadline =
+            self.chunk_reader.poll_reads(context, (state, shard.store), &self.router);
         self.committed_time = state.time;
         self.restore_reader.collect_reads(context, state, shard.store);
         let grant_deadline = self.upload_grants.send_grants(context, shard.store);
@@ -406,7 +414,7 @@ impl Dispatcher {
             self.check_agents(context, shard);
         }
         let flush_deadline = self.flush_links(context);
-        select_earliest(select_earliest(flush_deadline, grant_deadline), Some(self.next_check_at))
+        [flush_deadline, grant_deadline, chunk_deadline, Some(self.next_check_at)].into_iter().flatten().min()
     }
 
     /// Sends the outboxes that are due, and returns the time of the next one.

@@ -99,7 +99,7 @@ impl RestoreReader {
         request.end = request.end.min(workload.input_tail);
         let chain = snapshots.delta_chain.as_ref().filter(|_| request.accepts_deltas);
         let delta_range = chain.map_or_else(Range::default, |chain| {
-            chain.skip_distrusted(InputOffset(0))..chain.get_restorable_offset()
+            chain.skip_distrusted(InputOffset(0))..chain.get_head()
         });
         let deltas = chain.map(|_| DeltaBatch::default());
         let read = PendingRead {
@@ -202,8 +202,18 @@ impl PendingRead {
             ReadResult::Bytes(Some(chunk)) => self.restore_data.chunks.push(chunk),
             ReadResult::Deltas(page) => {
                 let deltas = self.restore_data.deltas.get_or_insert_default();
-                let page_end = deltas.extend_chain(&page, &mut self.next_offset);
-                self.delta_range.start = page_end.unwrap_or(self.delta_range.end);
+                self.delta_range.start = self.delta_range.end;
+                for delta in page.iter().map_while(Result::ok) {
+                    if !delta.applies_at(self.next_offset) {
+                        // The agent folds only the gap.
+                        self.request.end = self.request.end.min(delta.start);
+                        self.delta_range = Range::default();
+                        break;
+                    }
+                    deltas.push(&delta);
+                    self.next_offset = delta.end.next_input_offset;
+                    self.delta_range.start = self.next_offset;
+                }
             }
             ReadResult::Inputs(inputs) if !inputs.is_empty() => {
                 self.next_offset = self.next_offset + inputs.iter().count() as u64;

@@ -37,6 +37,7 @@ pub mod release;
 pub mod replication;
 pub mod restore_pause;
 pub mod shard;
+pub mod shortest_first;
 pub mod snapshot_points;
 pub mod step;
 pub mod text;

@@ -195,6 +195,29 @@ impl Instance {
         Ok(())
     }
 
+    /// Sets the pages from `first_index`, which are within the memory, to their initial content XOR
+    /// `differences`.
+    pub fn write_differences(
+        &mut self,
+        first_index: usize,
+        differences: &[Page],
+    ) -> Result<(), RuntimeError> {
+        let (program, mut is_populated) = (self.program.clone(), false);
+        let end = (first_index + differences.len()) * PAGE_BYTES;
+        for (index, difference) in (first_index..).zip(differences) {
+            if let Memory::Dense(memory, _) = &mut self.memory
+                && !std::mem::replace(&mut is_populated, true)
+            {
+                memory.populate_range(index * PAGE_BYTES..end);
+            }
+            let sources = program.get_initial_memory().get_page(index).iter().zip(difference);
+            self.edit_page(index, |page| {
+                page.iter_mut().zip(sources).for_each(|(byte, (old, bits))| *byte = old ^ bits);
+            })?;
+        }
+        Ok(())
+    }
+
     /// `index` must be within the memory.
     #[inline]
     pub fn edit_page(

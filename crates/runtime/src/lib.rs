@@ -43,7 +43,7 @@ pub use crate::{
     error::{ModuleError, QueryError, RuntimeError},
     migration::{ChangedPaths, Excerpt, LossCheck, LostValue, MigrationFailure, StateLoss},
     program::Program,
-    snapshot::{CapturedSnapshot, EncodedSnapshot},
+    snapshot::{CapturedSnapshot, EncodedSnapshot, SnapshotDecoder},
     timers::{DueTimer, PendingTimers},
     workload::{InputOutcome, ReplayCost, Workload},
 };

@@ -2,6 +2,7 @@
 
 use std::{
     cell::Cell,
+    ops::Range,
     ptr::NonNull,
     sync::{
         Arc,
@@ -45,6 +46,11 @@ impl GuestMemory {
     /// Returns the size of the constants that the memory shares with others.
     pub fn get_shared_bytes(&self) -> usize {
         self.region.get_shared_range().len()
+    }
+
+    /// Allocates the RAM of `range`, which the caller overwrites next.
+    pub fn populate_range(&mut self, range: Range<usize>) {
+        self.region.populate_range(range, self.size_bytes);
     }
 
     /// Frees the RAM at each of the sorted `addresses` whose host page is zero and private.

@@ -29,6 +29,8 @@ use crate::{PAGE_BYTES, RuntimeError, data_image::DataImage};
 const SLOT_SIZES_BYTES: [usize; 3] = [256 << 10, 2 << 20, MAX_SLOT_BYTES];
 /// Growth out of a slot copies the memory, which takes about 10 ms at this size.
 pub const MAX_SLOT_BYTES: usize = 16 << 20;
+const HUGE_PAGE_BYTES: usize = 2 << 20;
+const MIN_DENSE_RANGE_BYTES: usize = 128 << 10;
 const SLOTS_PER_SLAB: usize = 64;
 const PROTECTION: ProtFlags = ProtFlags::READ.union(ProtFlags::WRITE);
 const MAP_FLAGS: MapFlags = MapFlags::PRIVATE.union(MapFlags::NORESERVE);
@@ -182,6 +184,32 @@ impl Region {
                 Some(file) => mm::mmap(pointer, range.len(), PROTECTION, flags, file, 0).map(drop),
                 None => map_zero_pages(pointer, range.len(), flags).map(drop),
             }
+        }
+    }
+
+    /// Allocates the RAM of `range` without a fault for each page. A long range shows that the state is
+    /// dense, so a huge page that starts in it is allocated whole, unless that passes `used_bytes`.
+    /// A kernel that lacks either feature allocates at the first write instead.
+    pub fn populate_range(&mut self, range: Range<usize>, used_bytes: usize) {
+        let apply_advice = |range: &Range<usize>, advice| {
+            // SAFETY: the region owns the range, and no advice below changes its content.
+            _ = unsafe { mm::madvise(self.as_ptr().add(range.start).cast(), range.len(), advice) };
+        };
+        assert!(range.end <= used_bytes && used_bytes <= self.capacity_bytes);
+        let huge_start =
+            (self.address + range.start).next_multiple_of(HUGE_PAGE_BYTES) - self.address;
+        let huge_range = huge_start..huge_start + HUGE_PAGE_BYTES;
+        if range.len() >= MIN_DENSE_RANGE_BYTES
+            && (range.start.max(self.tail_start)..range.end).contains(&huge_start)
+            && huge_range.end <= used_bytes
+        {
+            apply_advice(&huge_range, Advice::LinuxHugepage);
+            apply_advice(&(huge_start..huge_start + PAGE_BYTES), Advice::LinuxPopulateWrite);
+            // This rejoins the mapping.
+            apply_advice(&huge_range, Advice::LinuxNoHugepage);
+        }
+        if range.len() > PAGE_BYTES {
+            apply_advice(&range, Advice::LinuxPopulateWrite);
         }
     }
 

@@ -31,7 +31,7 @@ use crate::{
     instance::Instance,
     migration::{LossCheck, Migration, MigrationFailure, StateLoss, Transfer},
     program::compute_state_budget,
-    snapshot::{Capture, RestoredState, restore_instance},
+    snapshot::{Capture, RestoredState, SnapshotDecoder},
 };
 
 /// This much memory adds nothing measurable to the time of a snapshot or a restore.
@@ -84,7 +84,7 @@ impl Workload {
         manifest: &SnapshotManifest,
         chunks: &[Bytes],
     ) -> Result<Self, RuntimeError> {
-        Ok(Self::from_snapshot(restore_instance(program, manifest, chunks, false)?, manifest))
+        Self::from_decoder(SnapshotDecoder::from_chunks(program, manifest, chunks, false)?)
     }
 
     /// Like [`Self::restore`], but tracks changes, and checks the result of each applied delta.
@@ -93,16 +93,18 @@ impl Workload {
         manifest: &SnapshotManifest,
         chunks: &[Bytes],
     ) -> Result<Self, RuntimeError> {
-        Ok(Self::from_snapshot(restore_instance(program, manifest, chunks, true)?, manifest))
+        Self::from_decoder(SnapshotDecoder::from_chunks(program, manifest, chunks, true)?)
     }
 
-    fn from_snapshot(state: RestoredState, manifest: &SnapshotManifest) -> Self {
-        let RestoredState { instance, timers, changed_bytes, checksums } = state;
+    /// Completes a restore whose chunks are decoded, and checks its state digest.
+    pub fn from_decoder(decoder: SnapshotDecoder) -> Result<Self, RuntimeError> {
+        let RestoredState { instance, position, timers, changed_bytes, checksums } =
+            decoder.into_state()?;
         let unchanged_bytes = instance.get_memory_bytes().saturating_sub(changed_bytes);
         let mut workload =
-            Self { timers, unchanged_bytes, ..Self::from_instance(instance, manifest.position) };
+            Self { timers, unchanged_bytes, ..Self::from_instance(instance, position) };
         checksums.into_iter().for_each(|checksums| workload.track_with_checksums(checksums));
-        workload
+        Ok(workload)
     }
 
     fn from_instance(instance: Instance, position: Position) -> Self {

@@ -14,10 +14,18 @@ use tailfold_protocol::{
 use tailfold_runtime::RuntimeError;
 
 use super::{InstanceState, Slot, WakeCondition};
-use crate::{delta_queue::DeltaQueue, schedule::DeltaDecision, scope::Scope};
+use crate::{
+    delta_queue::{DeltaQueue, DeltaRun},
+    guest_pool::Tier,
+    instance::FoldCost,
+    schedule::DeltaDecision,
+    scope::Scope,
+};
 
 /// A slot that has queued this much discards forwarded deltas, and reads them later.
 const MAX_FORWARDED_BYTES: usize = 8 << 20;
+/// One job applies this much in about 2 ms. The event loop applies the deltas of a shorter queue.
+const JOB_DELTA_BYTES: usize = 256 << 10;
 /// The time to encode or apply one byte of a delta, whose words mostly miss the caches.
 const DELTA_NS_PER_BYTE: u64 = 5;
 /// An owner compares one byte of its memory with its deltas for this much replay cost, which adds
@@ -48,8 +56,16 @@ impl DeltaState {
         (self.queue, self.is_owner_tracking) = (None, false);
     }
 
-    pub fn get_queue(&mut self) -> Option<&mut DeltaQueue> {
-        self.queue.as_deref_mut()
+    /// Removes the runs from `offset` that one job applies, and returns them with their end.
+    pub fn take_job_runs(&mut self, mut offset: InputOffset) -> (Vec<DeltaRun>, InputOffset) {
+        let (mut runs, mut size_bytes) = (Vec::new(), 0);
+        while size_bytes < JOB_DELTA_BYTES
+            && let Some(run) = self.queue.as_mut().and_then(|queue| queue.take_run(offset))
+        {
+            (offset, size_bytes) = (run.get_end(), size_bytes + run.get_size_bytes());
+            runs.push(run);
+        }
+        (runs, offset)
     }
 
     /// Returns the offset to which the queued deltas lead from `offset`.
@@ -98,14 +114,19 @@ impl Slot {
         self.snapshot.is_chain_full |= self.deltas.snapshot_pending_until <= scope.now;
     }
 
-    /// Applies one run of deltas that continues the instance.
+    /// Applies the next deltas that continue the instance.
     pub(super) fn apply_deltas(&mut self, scope: &mut Scope<'_>) -> WakeCondition {
         let (InstanceState::Present(instance), Some(queue)) =
             (&mut self.instance, &mut self.deltas.queue)
         else {
             return WakeCondition::Event;
         };
-        let Some(run) = queue.take_run(instance.get_offset()) else {
+        let offset = instance.get_offset();
+        if queue.get_size_bytes() > JOB_DELTA_BYTES && queue.follow_deltas(offset) > offset {
+            self.apply_deltas_in_job(scope);
+            return WakeCondition::Event;
+        }
+        let Some(run) = queue.take_run(offset) else {
             self.deltas.queue.take_if(|queue| queue.get_size_bytes() == 0);
             return WakeCondition::Event;
         };
@@ -115,6 +136,20 @@ impl Slot {
             Err(error) => self.handle_runtime_error(scope, error),
         }
         WakeCondition::Run
+    }
+
+    fn apply_deltas_in_job(&mut self, scope: &mut Scope<'_>) {
+        if let Some(request) = self.request_job(scope, Tier::Short, JOB_DELTA_BYTES)
+            && let InstanceState::Present(mut instance) =
+                std::mem::replace(&mut self.instance, InstanceState::Absent)
+        {
+            let (runs, end) = self.deltas.take_job_runs(instance.get_offset());
+            self.is_next_input_long = false;
+            self.spawn_job(scope, request, end, move || {
+                runs.iter().try_for_each(|run| instance.apply_deltas(run))?;
+                Ok((instance, FoldCost::default(), None))
+            });
+        }
     }
 
     /// Discards the instance after `error`.

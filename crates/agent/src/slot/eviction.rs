@@ -25,7 +25,7 @@ impl Slot {
     pub(super) fn discard_instance(&mut self, scope: &mut Scope<'_>) {
         match std::mem::replace(&mut self.instance, InstanceState::Absent) {
             InstanceState::Present(instance) => scope.host.discarded_instances.push(*instance),
-            InstanceState::Restoring(_) => scope.fetcher.cancel_chunks(self.app, self.index),
+            InstanceState::Restoring(restore) => restore.cancel(scope, self.app, self.index),
             InstanceState::Absent | InstanceState::InJob { .. } => {}
         }
         self.next_boundary_offset = InputOffset(0);
@@ -71,7 +71,7 @@ impl Slot {
         if let InstanceState::Present(instance) = &mut self.instance {
             instance.read_cpu_time = scope.host.read_cpu_time;
         }
-        let mut restore_bytes = 0;
+        let (mut restore_bytes, mut unallocated_bytes) = (0, 0);
         let (instance_bytes, result_bytes) = match &self.instance {
             InstanceState::Present(instance) => {
                 let instance_bytes = INSTANCE_OVERHEAD_BYTES
@@ -89,8 +89,10 @@ impl Slot {
                 (self.footprint.instance_bytes + self.footprint.restore_bytes, 0)
             }
             InstanceState::Restoring(restore) => {
-                restore_bytes = INSTANCE_OVERHEAD_BYTES + restore.estimate_size_bytes();
-                (0, 0)
+                let footprint = restore.estimate_footprint();
+                restore_bytes = INSTANCE_OVERHEAD_BYTES + footprint.restore_bytes;
+                unallocated_bytes = footprint.unallocated_bytes;
+                (footprint.instance_bytes, 0)
             }
             InstanceState::Absent => {
                 restore_bytes =
@@ -98,10 +100,7 @@ impl Slot {
                 (0, 0)
             }
         };
-        let (usage, input_bytes) = (
-            scope.usage.get_mut(self.app),
-            self.inputs.get_size_bytes() + self.deltas.get_size_bytes(),
-        );
+        let (usage, input_bytes) = (scope.usage.get_mut(self.app), self.inputs.get_size_bytes());
         assert!(
             usage.result_bytes >= self.accounted_result_bytes
                 && usage.input_bytes >= self.footprint.input_bytes,
@@ -111,8 +110,10 @@ impl Slot {
         );
         usage.result_bytes = usage.result_bytes + result_bytes - self.accounted_result_bytes;
         self.accounted_result_bytes = result_bytes;
+        // A long chain of deltas must not displace the inputs of other workloads.
+        let slot_bytes = SLOT_BYTES + self.deltas.get_size_bytes();
         let footprint =
-            Footprint { slot_bytes: SLOT_BYTES, instance_bytes, restore_bytes, input_bytes };
+            Footprint { slot_bytes, instance_bytes, unallocated_bytes, restore_bytes, input_bytes };
         if footprint != self.footprint {
             usage.input_bytes = usage.input_bytes + input_bytes - self.footprint.input_bytes;
             scope.host.memory.replace_footprint(self.app, self.footprint, footprint);

@@ -6,7 +6,7 @@ use tailfold_runtime::RuntimeError;
 use super::{InstanceState, Queue, Slot};
 use crate::{
     guest_pool::{FlowKey, JobRequest, Tier},
-    host::{Completion, JobResult},
+    host::{Completion, JobOutput, JobResult},
     inputs::InputRun,
     instance::{FoldCost, WorkloadInstance},
     scope::Scope,
@@ -52,14 +52,27 @@ impl Slot {
         + Send
         + 'static,
     ) {
-        let (shard, workload) = (scope.port.shard, self.index);
         assert!(
             matches!(self.instance, InstanceState::Absent | InstanceState::Restoring(_)),
-            "workload {workload} already has an instance or a job"
+            "workload {} already has an instance or a job",
+            self.index
         );
-        let job_id = scope.host.allocate_job_id();
+        let job_id = self.submit_job(scope, request, || {
+            job().map(|(instance, cost, run)| JobOutput::Instance(instance, cost, run))
+        });
         self.instance = InstanceState::InJob { job_id, end, ready_point: self.get_ready_point() };
         self.account_bytes(scope);
+    }
+
+    /// Runs `job`, which [`Self::request_job`] has admitted, and returns its id.
+    pub(super) fn submit_job(
+        &mut self,
+        scope: &mut Scope<'_>,
+        request: JobRequest,
+        job: impl FnOnce() -> Result<JobOutput, RuntimeError> + Send + 'static,
+    ) -> u64 {
+        let (shard, workload, job_id) =
+            (scope.port.shard, self.index, scope.host.allocate_job_id());
         scope.host.guest_pool.record_start(scope.now, request);
         let is_fold = std::mem::take(&mut self.load.is_job_measured);
         let clock = scope.host.read_cpu_time;
@@ -70,36 +83,50 @@ impl Slot {
             let result = JobResult::Returned { job_id, request, result, cpu_time, is_fold };
             Completion::Workload { shard, workload, result }
         });
+        job_id
     }
 
     pub fn handle_job_result(&mut self, scope: &mut Scope<'_>, result: JobResult) {
-        match (result, &self.instance) {
-            (JobResult::Encoded(snapshot), _) => self.upload_snapshot(scope, snapshot),
+        let (job_id, result, cpu_time, is_fold) = match result {
+            JobResult::Encoded(snapshot) => return self.upload_snapshot(scope, snapshot),
+            JobResult::Returned { job_id, result, cpu_time, is_fold, .. } => {
+                (job_id, result, cpu_time, is_fold)
+            }
+        };
+        let is_current = match &self.instance {
+            InstanceState::InJob { job_id: expected_id, .. } => job_id == *expected_id,
+            InstanceState::Restoring(restore) => restore.is_waiting_for_job(job_id),
+            InstanceState::Absent | InstanceState::Present(_) => false,
+        };
+        match (result, &mut self.instance) {
             (
-                JobResult::Returned { job_id, result, cpu_time, is_fold, .. },
-                InstanceState::InJob { job_id: expected_id, ready_point, .. },
-            ) if job_id == *expected_id => {
-                let ready_point = *ready_point;
-                let result = result.map(|(instance, cost, run)| {
-                    if !is_fold || instance.get_point() <= self.committed {
-                        scope.host.recovery_cpu_time += cpu_time.unwrap_or_default();
-                    }
-                    // A busy standby is always one job behind the committed position.
-                    if run.is_some() && instance.get_point() >= ready_point {
-                        self.send_ready_notice(scope);
-                    }
-                    if run.is_some() {
-                        self.is_next_input_long = cost.wasted_ns > 0;
-                    }
-                    self.instance = InstanceState::Present(instance);
-                    run.into_iter().for_each(|run| self.inputs.insert_run(run));
-                    cost
-                });
-                self.record_fold(scope, result, cpu_time.filter(|_| is_fold));
+                Ok(JobOutput::Instance(instance, cost, run)),
+                &mut InstanceState::InJob { ready_point, .. },
+            ) if is_current => {
+                if !is_fold || instance.get_point() <= self.committed {
+                    scope.host.recovery_cpu_time += cpu_time.unwrap_or_default();
+                }
+                // A busy standby is always one job behind the committed position.
+                if run.is_some() && instance.get_point() >= ready_point {
+                    self.send_ready_notice(scope);
+                }
+                if run.is_some() {
+                    self.is_next_input_long = cost.wasted_ns > 0;
+                }
+                self.instance = InstanceState::Present(instance);
+                run.into_iter().for_each(|run| self.inputs.insert_run(run));
+                self.record_fold(scope, Ok(cost), cpu_time.filter(|_| is_fold));
             }
-            (JobResult::Returned { result, .. }, _) => {
-                scope.host.discarded_instances.extend(result.map(|(instance, ..)| *instance))
+            (Ok(JobOutput::Decoder(decoder)), InstanceState::Restoring(restore)) if is_current => {
+                scope.host.recovery_cpu_time += cpu_time.unwrap_or_default();
+                restore.return_decoder(decoder);
             }
+            (Err(error), _) if is_current => self.record_fold(scope, Err(error), None),
+            (Ok(JobOutput::Instance(instance, ..)), _) => {
+                scope.host.discarded_instances.push(*instance)
+            }
+            (Ok(JobOutput::Decoder(decoder)), _) => scope.host.drop_in_job(decoder),
+            (Err(_), _) => {}
         }
     }
 }

@@ -1,18 +1,28 @@
 //! Obtains a workload's instance and the deltas and inputs that it lacks from the shard.
+//!
+//! A large snapshot is decoded while it arrives, in short jobs that queue with the application's folds. The
+//! running workloads therefore wait for one such job at a time, and the restores get the remaining CPU time.
+
+mod download;
+
+use std::ops::Range;
 
 use bytes::Bytes;
 use tailfold_protocol::{
     AppId, ChunkOffset, Error, InputOffset, MonotonicTime, WorkloadIndex, agent::RestoreData,
     limits::MAX_CHUNK_BYTES, step::SnapshotRecord,
 };
-use tailfold_runtime::Workload;
+use tailfold_runtime::{Program, RuntimeError, SnapshotDecoder, Workload};
 
+use self::download::Download;
 use super::{InstanceState, RETRY_DELAY, Residency, Slot, WakeCondition};
 use crate::{
-    fetcher::{Resource, RestoreRequest},
-    guest_pool::Tier,
+    fetcher::RestoreRequest,
+    guest_pool::{JobRequest, Tier},
+    host::JobOutput,
     inputs::InputRun,
     instance::{FoldCost, WorkloadInstance},
+    memory::Footprint,
     priority::Priority,
     scope::Scope,
 };
@@ -21,30 +31,38 @@ use crate::{
 const INSTANTIATION_NS: u64 = 100_000;
 /// A larger instance is created in a job, which is not one of the short restores.
 const MAX_SMALL_RESTORE_BYTES: usize = 2 << 20;
-/// A larger restore takes longer than a short job may, and would delay the inputs of other workloads.
-const MAX_SHORT_RESTORE_BYTES: usize = 16 << 20;
+/// One job decodes this many chunks at most, in about 2 ms.
+const MAX_JOB_CHUNK_COUNT: usize = 8;
 /// That of a small state, which is mostly zeros.
 const TYPICAL_COMPRESSION_RATIO: usize = 64;
 /// The next inputs are read while fewer bytes than this precede them in the queue.
 const READ_AHEAD_BYTES: usize = 2 << 20;
+/// The next deltas are read while fewer bytes than this are queued. It exceeds the limit on forwarded
+/// deltas, so a full queue always has one that applies.
+const DELTA_READ_AHEAD_BYTES: usize = 16 << 20;
 /// Buffer space beyond `max_buffered_input_bytes`, for inputs that can be folded next.
 const RESERVE_BYTES: usize = 128 << 20;
 
-/// A restore that waits for chunks or for its module.
+enum DecoderState {
+    Absent,
+    InJob { job_id: u64 },
+    Present(Box<SnapshotDecoder>),
+}
+
+/// A restore that waits for its module, or has chunks left to decode.
 pub(super) struct Restore {
     /// `None` for a workload that starts from its initial state.
     snapshot: Option<SnapshotRecord>,
-    chunks: Vec<Option<Bytes>>,
+    download: Download,
+    decoder: DecoderState,
     /// Whether the workload has had deltas, so that the instance continues them.
     is_tracked: bool,
-    /// That of the requests for `chunks`.
-    priority: Priority,
     started_at: MonotonicTime,
 }
 
-/// Bounds the size of the chunks and of their pages, because a manifest has no memory size.
+/// Bounds the size of the pages, because a manifest has no memory size.
 fn bound_restore_bytes(snapshot: &SnapshotRecord) -> usize {
-    snapshot.size_bytes as usize + snapshot.chunk_offsets.len() * MAX_CHUNK_BYTES
+    snapshot.chunk_offsets.len() * MAX_CHUNK_BYTES
 }
 
 fn estimate_restore_bytes(snapshot: &SnapshotRecord) -> usize {
@@ -52,17 +70,57 @@ fn estimate_restore_bytes(snapshot: &SnapshotRecord) -> usize {
 }
 
 impl Restore {
-    pub fn estimate_size_bytes(&self) -> usize {
-        self.snapshot.as_ref().map_or(0, estimate_restore_bytes)
+    /// A restore counts as a whole instance from its first job on.
+    pub fn estimate_footprint(&self) -> Footprint {
+        let mut footprint = Footprint::default();
+        match (&self.snapshot, &self.decoder) {
+            (None, _) => {}
+            (Some(snapshot), DecoderState::Absent) => {
+                footprint.restore_bytes = estimate_restore_bytes(snapshot)
+            }
+            (Some(snapshot), _) => {
+                footprint.instance_bytes = bound_restore_bytes(snapshot);
+                footprint.unallocated_bytes =
+                    self.download.count_remaining_chunks() * MAX_CHUNK_BYTES;
+            }
+        }
+        footprint
     }
 
-    /// Queues the requests of the chunks that have not arrived.
-    fn request_chunks(&self, scope: &mut Scope<'_>, (app, workload): (AppId, WorkloadIndex)) {
-        let offsets = self.snapshot.iter().flat_map(|snapshot| &snapshot.chunk_offsets);
-        for (&offset, _) in offsets.zip(&self.chunks).filter(|(_, chunk)| chunk.is_none()) {
-            let priority = self.priority;
-            scope.fetcher.request_resource(Resource::Chunk { app, workload, offset, priority });
+    pub fn is_waiting_for_job(&self, job_id: u64) -> bool {
+        matches!(self.decoder, DecoderState::InJob { job_id: expected_id } if job_id == expected_id)
+    }
+
+    pub fn return_decoder(&mut self, decoder: Box<SnapshotDecoder>) {
+        self.decoder = DecoderState::Present(decoder);
+    }
+
+    pub fn cancel(self, scope: &mut Scope<'_>, app: AppId, workload: WorkloadIndex) {
+        self.download.cancel_requests(scope.fetcher, app, workload);
+        if let DecoderState::Present(decoder) = self.decoder {
+            scope.host.drop_in_job(decoder);
         }
+    }
+
+    /// Returns the function that decodes the next `chunk_count` chunks, or `None` without a snapshot.
+    fn take_decoding(
+        &mut self,
+        program: &Program,
+        chunk_count: usize,
+    ) -> Option<impl FnOnce() -> Result<Box<SnapshotDecoder>, RuntimeError> + use<>> {
+        let manifest = &self.snapshot.as_ref()?.manifest;
+        let decoder = match std::mem::replace(&mut self.decoder, DecoderState::Absent) {
+            DecoderState::Absent => {
+                SnapshotDecoder::new(program, manifest, self.is_tracked).map(Box::new)
+            }
+            DecoderState::InJob { job_id } => panic!("job {job_id} has the decoder"),
+            DecoderState::Present(decoder) => Ok(decoder),
+        };
+        let chunks = self.download.take_chunks(chunk_count);
+        Some(move || {
+            let mut decoder = decoder?;
+            chunks.iter().try_for_each(|chunk| decoder.decode_chunk(chunk)).map(|()| decoder)
+        })
     }
 
     fn get_offset(&self) -> InputOffset {
@@ -78,7 +136,7 @@ impl Slot {
         !self.is_idle() || !self.inputs.is_empty() || self.snapshot.is_requested
     }
 
-    /// Creates the instance if everything that it needs has arrived.
+    /// Decodes the chunks that have arrived, and creates the instance with the last ones.
     pub(super) fn restore_instance(&mut self, scope: &mut Scope<'_>) -> WakeCondition {
         let is_new = self.committed.offset == InputOffset(0);
         if matches!(self.instance, InstanceState::Absent) && is_new && self.needs_instance() {
@@ -91,39 +149,36 @@ impl Slot {
         let InstanceState::Restoring(restore) = &mut self.instance else {
             return WakeCondition::Event;
         };
-        if priority < restore.priority {
-            restore.priority = priority;
-            scope.fetcher.cancel_chunks(self.app, self.index);
-            restore.request_chunks(scope, (self.app, self.index));
-        }
+        restore.download.request_chunks(scope.fetcher, (self.app, self.index, priority));
         let snapshot = restore.snapshot.as_ref();
         let deployment = snapshot
             .map_or(self.initial_deployment, |snapshot| snapshot.manifest.running_deployment);
         let Some(program) = scope.load_program(self.app, deployment) else {
             return self.wait_for_modules(scope, &[deployment]);
         };
-        if restore.chunks.iter().any(Option::is_none) {
-            return WakeCondition::Event;
+        let initial_bytes = program.get_initial_memory_bytes();
+        let is_small =
+            snapshot.map_or(0, bound_restore_bytes) + initial_bytes <= MAX_SMALL_RESTORE_BYTES;
+        let chunk_count = restore.download.count_ready_chunks().min(MAX_JOB_CHUNK_COUNT);
+        let is_last = chunk_count == restore.download.count_remaining_chunks();
+        match restore.decoder {
+            DecoderState::InJob { .. } => return WakeCondition::Event,
+            _ if !is_last && (is_small || chunk_count == 0) => return WakeCondition::Event,
+            DecoderState::Absent if !scope.host.memory.can_create_instance(self.app, priority) => {
+                return WakeCondition::InstanceMemory;
+            }
+            DecoderState::Absent | DecoderState::Present(_) => {}
         }
-        let size_bytes =
-            snapshot.map_or(0, bound_restore_bytes) + program.get_initial_memory_bytes();
-        if !scope.host.memory.can_create_instance(self.app, self.get_priority()) {
-            return WakeCondition::InstanceMemory;
-        }
-        let is_small = size_bytes <= MAX_SMALL_RESTORE_BYTES;
-        let tier = match is_small {
-            true => (!is_new).then_some(Tier::Restore),
-            // A long job gets a tenth of a busy core, which is too little for a waiting input.
-            false if size_bytes > MAX_SHORT_RESTORE_BYTES => match priority {
-                Priority::Live if !is_new => Some(Tier::Restore),
-                _ => Some(Tier::Long),
-            },
-            false => Some(Tier::Short),
-        };
+        let tier = if is_small { (!is_new).then_some(Tier::Restore) } else { Some(Tier::Short) };
+        let size_bytes = chunk_count * MAX_CHUNK_BYTES + initial_bytes;
         let request = match tier.map(|tier| self.request_job(scope, tier, size_bytes)) {
             Some(None) => return WakeCondition::Event,
             request => request.flatten(),
         };
+        if let Some(request) = request.filter(|_| !is_last) {
+            self.decode_chunks(scope, request, &program, chunk_count);
+            return WakeCondition::Event;
+        }
         let is_bulk = !is_new && is_small && self.is_owner() && self.priority == Priority::Bulk;
         self.residency = match self.residency {
             Residency::Normal | Residency::Probation if is_bulk => Residency::Probation,
@@ -138,36 +193,24 @@ impl Slot {
             metrics::histogram!("tailfold_agent_restore_seconds")
                 .record(scope.now.duration_since(restore.started_at));
         }
-        let (mut offset, snapshot) = (restore.get_offset(), restore.snapshot.take());
-        let is_tracked = restore.is_tracked && !self.deltas.is_distrusted;
-        let chunks: Vec<_> = restore.chunks.drain(..).flatten().collect();
+        let decode_chunks = restore.take_decoding(&program, chunk_count);
         let (skips, key) = (self.skips.clone(), self.key.clone());
         let observer = scope.host.config.state_observer_for_tests;
-        let mut delta_runs = Vec::new();
-        while let Some(run) = self.deltas.get_queue().and_then(|queue| queue.take_run(offset)) {
-            offset = run.get_end();
-            delta_runs.push(run);
-        }
+        let (delta_runs, offset) = self.deltas.take_job_runs(restore.get_offset());
         let create_instance = move || {
-            let mut workload = match snapshot {
-                Some(snapshot) if is_tracked => {
-                    Workload::restore_tracked(&program, &snapshot.manifest, &chunks)?
-                }
-                Some(snapshot) => Workload::restore(&program, &snapshot.manifest, &chunks)?,
+            let mut workload = match decode_chunks {
+                Some(decode_chunks) => Workload::from_decoder(*decode_chunks()?)?,
                 None => Workload::new(&program)?,
             };
-            drop(chunks);
             workload.set_skips(&skips);
             workload.set_key(key);
             let mut instance = Box::new(WorkloadInstance::new(workload, observer));
-            delta_runs
-                .into_iter()
-                .try_for_each(|run| instance.apply_deltas(&run))
-                .map(|()| instance)
+            delta_runs.iter().try_for_each(|run| instance.apply_deltas(run)).map(|()| instance)
         };
         // A takeover uses all cores, and leaves the event loop to the workloads that are running.
         if let Some(request) = request {
-            let task = self.plan_replay(offset);
+            let has_deltas = self.deltas.follow_deltas(offset) > offset;
+            let task = if has_deltas { None } else { self.plan_replay(offset) };
             let end = task.as_ref().map_or(offset, |task| task.run.get_end());
             self.spawn_job(scope, request, end, move || {
                 let mut instance = create_instance()?;
@@ -188,6 +231,30 @@ impl Slot {
         WakeCondition::Event
     }
 
+    /// Decodes `chunk_count` chunks in a job. They are not the last ones.
+    fn decode_chunks(
+        &mut self,
+        scope: &mut Scope<'_>,
+        request: JobRequest,
+        program: &Program,
+        chunk_count: usize,
+    ) {
+        let InstanceState::Restoring(mut restore) =
+            std::mem::replace(&mut self.instance, InstanceState::Absent)
+        else {
+            panic!("workload {} has no restore", self.index);
+        };
+        let decode_chunks =
+            restore.take_decoding(program, chunk_count).expect("chunks have a snapshot");
+        let job_id = self.submit_job(scope, request, || decode_chunks().map(JobOutput::Decoder));
+        restore.decoder = DecoderState::InJob { job_id };
+        restore
+            .download
+            .request_chunks(scope.fetcher, (self.app, self.index, request.flow.priority));
+        self.instance = InstanceState::Restoring(restore);
+        self.account_bytes(scope);
+    }
+
     fn begin_restore(
         &mut self,
         scope: &mut Scope<'_>,
@@ -200,11 +267,14 @@ impl Slot {
             snapshot.as_ref().map_or(0, |snapshot| snapshot.size_bytes as usize);
         // The shard has no later snapshot to offer, so `discard_outdated_instance` keeps this one.
         self.snapshot.assigned_point = Default::default();
-        let mut chunks: Vec<_> = chunks.into_iter().map(Some).collect();
-        chunks.resize(snapshot.as_ref().map_or(0, |snapshot| snapshot.chunk_offsets.len()), None);
-        let priority = self.get_priority();
-        let restore = Restore { snapshot, chunks, is_tracked, priority, started_at: scope.now };
-        restore.request_chunks(scope, (self.app, self.index));
+        let offsets = snapshot.as_ref().map_or(&[][..], |snapshot| &snapshot.chunk_offsets);
+        let restore = Restore {
+            download: Download::new(offsets, chunks, self.get_priority()),
+            snapshot,
+            decoder: DecoderState::Absent,
+            is_tracked: is_tracked && !self.deltas.is_distrusted,
+            started_at: scope.now,
+        };
         self.instance = InstanceState::Restoring(Box::new(restore));
     }
 
@@ -218,6 +288,17 @@ impl Slot {
         }))
     }
 
+    /// Returns the first offsets from `from` that neither inputs nor deltas cover, if they are to be read now.
+    fn find_history_gap(&self, mut from: InputOffset) -> Option<Range<InputOffset>> {
+        loop {
+            let (gap, preceding_bytes) = self.inputs.find_gap(from, self.input_tail)?;
+            from = self.deltas.follow_deltas(gap.start);
+            if from == gap.start {
+                return (preceding_bytes < READ_AHEAD_BYTES).then_some(gap);
+            }
+        }
+    }
+
     /// Requests the snapshot or the next missing inputs.
     pub(super) fn fetch_history(&mut self, scope: &mut Scope<'_>) -> WakeCondition {
         let (range, is_blocked) = match self.get_needed_offset() {
@@ -229,11 +310,12 @@ impl Slot {
                 ((None, self.inputs.get_start().unwrap_or(self.input_tail)), true)
             }
             None => return WakeCondition::Event,
-            Some(offset) => match self.inputs.find_gap(offset, self.input_tail) {
-                Some((gap, preceding_bytes)) if preceding_bytes < READ_AHEAD_BYTES => {
-                    ((Some(gap.start), gap.end), gap.start == offset)
-                }
-                _ => return WakeCondition::Event,
+            Some(_) if self.deltas.get_size_bytes() >= DELTA_READ_AHEAD_BYTES => {
+                return WakeCondition::Event;
+            }
+            Some(offset) => match self.find_history_gap(offset) {
+                Some(gap) => ((Some(gap.start), gap.end), gap.start == offset),
+                None => return WakeCondition::Event,
             },
         };
         // A workload that has no next input may use the reserve, because a full buffer can
@@ -304,7 +386,7 @@ impl Slot {
         self.account_bytes(scope);
     }
 
-    /// Returns whether the chunk completes a download or fails it.
+    /// Returns whether the restore can continue, or has failed.
     pub fn handle_chunk(
         &mut self,
         scope: &mut Scope<'_>,
@@ -314,13 +396,8 @@ impl Slot {
         let InstanceState::Restoring(restore) = &mut self.instance else { return false };
         match result {
             Ok(chunk) => {
-                let offsets = restore.snapshot.iter().flat_map(|snapshot| &snapshot.chunk_offsets);
-                for (_, entry) in
-                    offsets.zip(&mut restore.chunks).filter(|(other, _)| **other == offset)
-                {
-                    *entry = Some(chunk.clone());
-                }
-                restore.chunks.iter().all(Option::is_some)
+                restore.download.add_chunk(offset, &chunk);
+                restore.download.count_ready_chunks() > 0
             }
             Err(error) => {
                 self.discard_instance(scope);

@@ -1,9 +1,11 @@
 //! Snapshots: the pages that differ from the initial memory, and the mutable globals.
 
 mod capture;
+mod decoder;
 mod format;
 
 pub use self::{
     capture::Capture,
-    format::{CapturedSnapshot, EncodedSnapshot, RestoredState, restore_instance},
+    decoder::{RestoredState, SnapshotDecoder},
+    format::{CapturedSnapshot, EncodedSnapshot},
 };

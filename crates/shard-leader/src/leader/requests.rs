@@ -1,5 +1,6 @@
 //! Routes each client request to the part of a leader that serves it.
 
+use tailfold_dispatch::ChunkRequest;
 use tailfold_protocol::{
     Error, Role,
     fault::FaultRange,
@@ -107,6 +108,13 @@ impl Leader {
                 let override_count = context.consensus.get_override_count();
                 self.proposals.push_command(Command::BeginEpoch { override_count });
                 self.proposals.push_time_barrier(read);
+            }
+            ShardRequest::Read {
+                workload: WorkloadRef::Index(workload),
+                query: WorkloadQuery::Chunk { offset },
+            } if session.peer.role == Role::Agent => {
+                let request = ChunkRequest { requester, agent: session.peer, workload, offset };
+                self.dispatcher.request_chunk(state, request)?
             }
             // The inputs up to such a time are final, so the read needs no commit.
             ShardRequest::Read {
