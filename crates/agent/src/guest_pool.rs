@@ -40,14 +40,16 @@ const IDLE_CLASS_WAITER_COUNT: usize = 32;
 /// A class of jobs by their longest duration, so that short jobs never wait for long ones.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Tier {
-    /// The restore of a small state, or of a large one that an input waits for.
+    /// The restore of a small state.
     Restore,
-    /// Inputs within a gas allowance, queries and other restores.
+    /// The next chunks or deltas of a larger restore. These jobs get a quarter of a saturated core.
+    Decode,
+    /// Inputs within a gas allowance, and queries.
     Short,
     /// The migration of a small state, and the inputs after it. A deployment makes all of them due at once,
     /// so they take only the CPU time that the migrated workloads leave.
     Migration,
-    /// One input with the deployment's full gas limit, or another restore or the migration of a large state.
+    /// One input with the deployment's full gas limit, or the migration of a large state.
     Long,
 }
 
@@ -90,7 +92,7 @@ pub struct GuestPool {
     /// Each has a running job or a waiting workload.
     flows: BTreeMap<FlowKey, Flow>,
     /// By tier.
-    running_counts: [usize; 4],
+    running_counts: [usize; 5],
     application_credit_bytes: ApplicationTable<usize>,
     /// Of all running jobs.
     credit_bytes: usize,
@@ -108,6 +110,7 @@ impl GuestPool {
     fn has_thread(&self, key: FlowKey, flow: &Flow) -> bool {
         let limit = match key.tier {
             Tier::Restore => MAX_RESTORE_JOBS,
+            Tier::Decode => self.thread_count,
             Tier::Short => self.thread_count * SHORT_JOBS_PER_THREAD,
             Tier::Migration | Tier::Long => self.thread_count / 2,
         };
@@ -128,8 +131,8 @@ impl GuestPool {
 
     /// Returns how many threads the admitted jobs can occupy. Restores have few threads of their own.
     pub fn count_runnable_jobs(&self) -> usize {
-        let [restore_count, short_count, migration_count, long_count] = self.running_counts;
-        restore_count.min(1) + short_count + migration_count + long_count
+        let [restore_count, other_counts @ ..] = self.running_counts;
+        restore_count.min(1) + other_counts.iter().sum::<usize>()
     }
 
     /// `free_bytes` is the memory that all jobs together may allocate.
@@ -152,6 +155,7 @@ impl GuestPool {
         let long_flow = self.flows.get(&FlowKey { tier: Tier::Long, ..key });
         match key.tier {
             Tier::Restore => JobClass::Restore,
+            Tier::Decode => JobClass::LongGuest,
             _ if long_flow.is_some_and(|flow| flow.waiting.len() >= IDLE_CLASS_WAITER_COUNT) => {
                 JobClass::IdleGuest
             }

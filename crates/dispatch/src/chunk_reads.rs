@@ -6,21 +6,24 @@
 use std::collections::{BTreeMap, VecDeque};
 
 use tailfold_protocol::{
-    ChunkOffset, ConnectionId, Error, MonotonicTime, NodeId, WorkloadIndex, bulk::BulkTicket,
-    limits::MAX_CHUNK_BYTES, machine::JobClass, shard::ShardResponse,
-    shortest_first::ShortestFirstQueue, time::select_earliest,
+    ChunkOffset, ConnectionId, Error, MonotonicTime, NodeId, WorkloadIndex,
+    bulk::BulkTicket,
+    limits::MAX_CHUNK_BYTES,
+    machine::JobClass,
+    message::{Message, Response},
+    shard::ShardResponse,
+    shortest_first::ShortestFirstQueue,
+    time::select_earliest,
 };
 use tailfold_service::{Context, Requester, StoreReader};
 use tailfold_shard_state::ShardState;
 use tailfold_storage::{GroupStore, Query, ReadResult};
 
-use crate::{Dispatcher, router::Router};
+use crate::{Dispatcher, restore_sender::RestoreSender, router::Router};
 
 const MAX_PENDING_REQUESTS: usize = 16_384;
-/// Bounds the jobs that precede the next request, and any other read of the node.
-const MAX_RUNNING_READS: usize = 16;
-/// Bounds the time for which encoding and encrypting chunks delays the lane's commits.
-const MAX_RESULT_BYTES_PER_POLL: usize = 512 << 10;
+/// Bounds the chunks that are being read or wait for the window, and so precede the next request.
+const MAX_STARTED_READS: usize = 16;
 /// An agent closes a connection that has been silent for 5 s.
 const MIN_BULK_BYTES_PER_SECOND: u64 = MAX_CHUNK_BYTES as u64;
 
@@ -39,13 +42,27 @@ struct BulkQueue {
 
 #[derive(Default)]
 pub(crate) struct ChunkReader {
-    /// Those that the budget has granted, or that need no grant.
-    ready: ShortestFirstQueue<ChunkRequest>,
+    /// Those that the budget has granted, or that need no grant, with their ranks.
+    ready: ShortestFirstQueue<(u64, ChunkRequest)>,
     bulk_queues: BTreeMap<ConnectionId, BulkQueue>,
-    reader: StoreReader<Requester>,
+    reader: StoreReader<(u64, Requester)>,
 }
 
 impl Dispatcher {
+    /// Continues the reads of histories and chunks, and sends their answers. Returns the time of the next call.
+    pub(crate) fn poll_restores(
+        &mut self,
+        context: &mut Context<'_>,
+        state: &ShardState,
+        store: &GroupStore,
+    ) -> Option<MonotonicTime> {
+        self.restore_reader.collect_reads(context, state, store);
+        let sender = &mut self.restore_reader.sender;
+        let read_deadline =
+            self.chunk_reader.poll_reads(context, (state, store), (&self.router, sender));
+        select_earliest(read_deadline, sender.send_answers(context, store))
+    }
+
     pub fn request_chunk(
         &mut self,
         state: &ShardState,
@@ -61,7 +78,7 @@ impl Dispatcher {
             )));
         }
         match request.is_live(state, &self.router) {
-            true => ready.push(workload.snapshots.latest_size_bytes, request),
+            true => request.push_ready(ready, workload.snapshots.latest_size_bytes),
             false => bulk_queues
                 .entry(request.requester.connection)
                 .or_default()
@@ -73,6 +90,10 @@ impl Dispatcher {
 }
 
 impl ChunkRequest {
+    fn push_ready(self, ready: &mut ShortestFirstQueue<(u64, Self)>, rank: u64) {
+        ready.push(rank, (rank, self));
+    }
+
     /// Returns whether the agent owns the workload, or is about to take over its waiting inputs.
     fn is_live(&self, state: &ShardState, Router { routes, agent_table, .. }: &Router) -> bool {
         let is_requester = |link| agent_table.get_link(link).node == self.agent;
@@ -89,36 +110,40 @@ impl ChunkRequest {
 impl ChunkReader {
     pub fn cancel_requests(&mut self, connection: ConnectionId) {
         self.bulk_queues.remove(&connection);
-        self.ready.extract_items(|request| request.requester.connection == connection);
+        self.ready.extract_items(|(_, request)| request.requester.connection == connection);
     }
 
-    /// Starts reads and sends their results. Returns the time of the next call.
-    pub fn poll_reads(
+    /// Starts reads and passes their results to `sender`. Returns the time of the next call.
+    fn poll_reads(
         &mut self,
         context: &mut Context<'_>,
         (state, store): (&ShardState, &GroupStore),
-        router: &Router,
+        (router, sender): (&Router, &mut RestoreSender),
     ) -> Option<MonotonicTime> {
-        let (now, mut result_bytes) = (context.now.monotonic, 0);
-        let grant_deadline = self.admit_bulk_requests(now, (state, store), router);
-        while result_bytes < MAX_RESULT_BYTES_PER_POLL {
-            if let Some((requester, result)) = self.reader.take_result() {
-                result_bytes += result.as_ref().map_or(0, ReadResult::get_size_bytes);
-                let response = result.and_then(|result| match result {
-                    ReadResult::Bytes(Some(chunk)) => Ok(ShardResponse::Bytes(chunk)),
-                    _ => Err(Error::NotFound("the chunk".into())),
-                });
-                requester.send_shard_result(context, response);
-            } else if self.reader.get_running_count() < MAX_RUNNING_READS
-                && let Some(ChunkRequest { requester, workload, offset, .. }) = self.ready.pop()
-            {
-                let plan = store.plan_read(Query::Chunk { workload, offset });
-                self.reader.start_plan(context, plan, JobClass::Foreground, requester);
-            } else {
-                return grant_deadline;
-            }
+        let grant_deadline =
+            self.admit_bulk_requests(context.now.monotonic, (state, store), router);
+        while self.reader.get_running_count() + sender.count_queued_chunks() < MAX_STARTED_READS
+            && let Some((rank, ChunkRequest { requester, workload, offset, .. })) = self.ready.pop()
+        {
+            let plan = store.plan_read(Query::Chunk { workload, offset });
+            self.reader.start_plan(context, plan, JobClass::Foreground, (rank, requester));
         }
-        Some(now)
+        let mut has_results = false;
+        while let Some(((rank, Requester { connection, id }), result)) = self.reader.take_result() {
+            let size_bytes = result.as_ref().map_or(0, ReadResult::get_size_bytes);
+            let result = result.and_then(|result| match result {
+                ReadResult::Bytes(Some(chunk)) => Ok(Response::Shard(ShardResponse::Bytes(chunk))),
+                _ => Err(Error::NotFound("the chunk".into())),
+            });
+            sender.push_answer(
+                context,
+                (connection, rank),
+                Message::Response { id, result },
+                size_bytes,
+            );
+            has_results = true;
+        }
+        (has_results && !self.ready.is_empty()).then_some(context.now.monotonic).or(grant_deadline)
     }
 
     /// Makes the requests ready that have become live or are granted. Returns the time of the next grant.
@@ -134,8 +159,8 @@ impl ChunkReader {
                 requests.iter().position(|request| request.is_live(state, router))
                 && let Some(request) = requests.remove(index)
             {
-                self.ready
-                    .push(state.workloads[request.workload].snapshots.latest_size_bytes, request);
+                let rank = state.workloads[request.workload].snapshots.latest_size_bytes;
+                request.push_ready(&mut self.ready, rank);
             }
             while !requests.is_empty() {
                 let size_bytes = MAX_CHUNK_BYTES as u64;
@@ -145,9 +170,10 @@ impl ChunkReader {
                     size_bytes,
                     MIN_BULK_BYTES_PER_SECOND,
                 ) {
-                    Ok(()) => {
-                        self.ready.push(u64::MAX, requests.pop_front().expect("it is not empty"))
-                    }
+                    Ok(()) => requests
+                        .pop_front()
+                        .expect("it is not empty")
+                        .push_ready(&mut self.ready, u64::MAX),
                     Err(retry_at) => {
                         deadline = select_earliest(deadline, Some(retry_at));
                         break;

@@ -21,6 +21,7 @@ mod link;
 mod planner;
 mod preparation;
 mod restore_reads;
+mod restore_sender;
 mod route;
 mod router;
 mod slowness;
@@ -379,6 +380,7 @@ impl Dispatcher {
     pub fn handle_disconnection(&mut self, context: &mut Context<'_>, connection: ConnectionId) {
         self.upload_grants.handle_disconnection(connection);
         self.chunk_reader.cancel_requests(connection);
+        self.restore_reader.sender.cancel_answers(connection);
         let Some(index) = self.find_link(connection) else { return };
         let agent_table = &mut self.router.agent_table;
         if agent_table.get_link(index).health.has_lease {
@@ -401,10 +403,8 @@ impl Dispatcher {
         shard: ShardAccess<'_>,
     ) -> Option<MonotonicTime> {
         let state = shard.state;
-        let chunk_deadline =
-            self.chunk_reader.poll_reads(context, (state, shard.store), &self.router);
         self.committed_time = state.time;
-        self.restore_reader.collect_reads(context, state, shard.store);
+        let restore_deadline = self.poll_restores(context, state, shard.store);
         let grant_deadline = self.upload_grants.send_grants(context, shard.store);
         let is_new_map = self.connector.apply_cluster_map(context, &mut self.router.agent_table);
         let deployment_count = state.deployments.iter().map(Vec::len).sum();
@@ -414,7 +414,10 @@ impl Dispatcher {
             self.check_agents(context, shard);
         }
         let flush_deadline = self.flush_links(context);
-        [flush_deadline, grant_deadline, chunk_deadline, Some(self.next_check_at)].into_iter().flatten().min()
+        [flush_deadline, grant_deadline, restore_deadline, Some(self.next_check_at)]
+            .into_iter()
+            .flatten()
+            .min()
     }
 
     /// Sends the outboxes that are due, and returns the time of the next one.

@@ -18,6 +18,8 @@ use tailfold_service::{Context, StoreReader};
 use tailfold_shard_state::{ShardState, Workload};
 use tailfold_storage::{GroupStore, Query, ReadPlan, ReadResult};
 
+use crate::restore_sender::RestoreSender;
+
 /// The chunks of a larger snapshot are read on the agent's bulk connection.
 const MAX_INLINE_SNAPSHOT_BYTES: u64 = 128 << 10;
 /// The size of a snapshot that takes as long to restore as one input takes to replay.
@@ -44,6 +46,7 @@ struct PendingRead {
     needs_snapshot: bool,
     /// The offset of the latest snapshot. Earlier inputs can be in an unreachable archive.
     snapshot_offset: InputOffset,
+    snapshot_bytes: u64,
     next_offset: InputOffset,
     /// The ends of the deltas that remain to be read lie after its start and at or before its end.
     delta_range: Range<InputOffset>,
@@ -52,6 +55,7 @@ struct PendingRead {
 
 #[derive(Default)]
 pub(crate) struct RestoreReader {
+    pub sender: RestoreSender,
     reader: StoreReader<PendingRead>,
     /// Requests that start at an input which was sent before its commit and is not yet applied.
     early_requests: Vec<RestoreRequest>,
@@ -69,14 +73,15 @@ impl RestoreReader {
     ) {
         let Some(workload) = workload else {
             let error = Error::NotFound(format!("workload {}", request.workload));
-            return send_restore_data(context, &request, Err(error));
+            return send_error(context, &request, error);
         };
-        let batched_count: usize = self.batches.values().map(Vec::len).sum();
+        let waiting_count =
+            self.batches.values().map(Vec::len).sum::<usize>() + self.sender.count_queued_answers();
         let max_count = if request.is_bulk { MAX_PENDING_BULK_READS } else { MAX_PENDING_READS };
-        if self.reader.get_running_count() + self.early_requests.len() + batched_count >= max_count
+        if self.reader.get_running_count() + self.early_requests.len() + waiting_count >= max_count
         {
             let error = Error::Overloaded(format!("{max_count} history reads are pending"));
-            return send_restore_data(context, &request, Err(error));
+            return send_error(context, &request, error);
         }
         if request.from.is_some_and(|from| (workload.input_tail..request.end).contains(&from)) {
             return self.early_requests.push(request);
@@ -108,6 +113,7 @@ impl RestoreReader {
             request,
             needs_snapshot,
             snapshot_offset: snapshots.latest_offset,
+            snapshot_bytes: snapshots.latest_size_bytes,
             next_offset,
             restore_data: Box::new(RestoreData { snapshot, deltas, ..RestoreData::default() }),
         };
@@ -139,7 +145,7 @@ impl RestoreReader {
                     read.delta_range = Range::default();
                     self.continue_read(context, store, read);
                 }
-                Err(error) => send_restore_data(context, &read.request, Err(error)),
+                Err(error) => send_error(context, &read.request, error),
             }
         }
         for mut batch in std::mem::take(&mut self.batches).into_values() {
@@ -150,13 +156,25 @@ impl RestoreReader {
 
     fn continue_read(&mut self, context: &mut Context<'_>, store: &GroupStore, read: PendingRead) {
         let Some(query) = read.build_next_query() else {
-            return send_restore_data(context, &read.request, Ok(read.restore_data));
+            return self.send_restore_data(context, read);
         };
         let plan = store.plan_read(query);
         match read.request.is_bulk && !plan.is_in_memory() {
             true => self.batches.entry(read.app).or_default().push((plan, read)),
             false => self.reader.start_plan(context, plan, JobClass::Foreground, read),
         }
+    }
+
+    fn send_restore_data(&mut self, context: &mut Context<'_>, read: PendingRead) {
+        let PendingRead { request, restore_data, snapshot_bytes, .. } = read;
+        let size_bytes = restore_data.chunks.iter().map(|chunk| chunk.len()).sum::<usize>()
+            + restore_data.deltas.as_ref().map_or(0, DeltaBatch::get_size_bytes)
+            + restore_data.inputs.get_size_bytes();
+        let rank = if request.is_bulk { u64::MAX } else { snapshot_bytes };
+        let message =
+            AgentMessage::History { workload: request.workload, result: Ok(restore_data) };
+        let message = Message::Agent { shard: context.group, message };
+        self.sender.push_answer(context, (request.connection, rank), message, size_bytes);
     }
 }
 
@@ -230,11 +248,7 @@ impl PendingRead {
     }
 }
 
-fn send_restore_data(
-    context: &mut Context<'_>,
-    request: &RestoreRequest,
-    result: Result<Box<RestoreData>, Error>,
-) {
-    let message = AgentMessage::History { workload: request.workload, result };
+fn send_error(context: &mut Context<'_>, request: &RestoreRequest, error: Error) {
+    let message = AgentMessage::History { workload: request.workload, result: Err(error) };
     context.network.send(request.connection, &Message::Agent { shard: context.group, message });
 }

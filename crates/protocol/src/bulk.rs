@@ -35,6 +35,8 @@ const MAX_POLL_INTERVAL: Duration = Duration::from_millis(50);
 pub struct BulkBudget {
     pub network: BulkLimiter,
     pub disk: BulkLimiter,
+    /// Each shard that is sending states to agents holds a reference, and they share one window equally.
+    pub restore_senders: std::sync::Arc<()>,
     write_bytes_per_second: AtomicU64,
 }
 

@@ -42,6 +42,8 @@ pub(super) struct DeltaState {
     /// Whether the last step of another agent is covered by a delta, or will be.
     is_owner_tracking: bool,
     pub is_distrusted: bool,
+    /// Whether a standby that applied deltas was evicted for lack of memory.
+    pub is_standby_suspended: bool,
     /// The leader's requests for a snapshot are answered by the last one until this time.
     snapshot_pending_until: MonotonicTime,
 }
@@ -139,7 +141,7 @@ impl Slot {
     }
 
     fn apply_deltas_in_job(&mut self, scope: &mut Scope<'_>) {
-        if let Some(request) = self.request_job(scope, Tier::Short, JOB_DELTA_BYTES)
+        if let Some(request) = self.request_job(scope, Tier::Decode, JOB_DELTA_BYTES)
             && let InstanceState::Present(mut instance) =
                 std::mem::replace(&mut self.instance, InstanceState::Absent)
         {

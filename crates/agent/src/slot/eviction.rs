@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use tailfold_protocol::{AppId, InputOffset};
+use tailfold_protocol::{AppId, InputOffset, agent::Notice};
 
 use super::{InstanceState, Residency, Slot};
 use crate::{
@@ -58,6 +58,22 @@ impl Slot {
         }
     }
 
+    /// No planned move waits for such a slot.
+    fn is_ready_standby(&self) -> bool {
+        self.role.is_some_and(|role| !role.is_owner) && !self.is_ready_notice_due
+    }
+
+    /// A standby that has left its memory to the owners discards what it receives,
+    /// until the memory is free again or it has a new assignment.
+    pub(super) fn update_standby_suspension(&mut self, scope: &mut Scope<'_>) {
+        self.deltas.is_standby_suspended = self.deltas.is_standby_suspended
+            && self.is_ready_standby()
+            && scope.host.memory.is_near_eviction(self.app);
+        if self.deltas.is_standby_suspended {
+            self.evict(scope);
+        }
+    }
+
     /// Frees the instance and the buffers, and removes the slot from its application's account.
     pub fn close_account(&mut self, scope: &mut Scope<'_>) {
         self.evict(scope);
@@ -110,10 +126,21 @@ impl Slot {
         );
         usage.result_bytes = usage.result_bytes + result_bytes - self.accounted_result_bytes;
         self.accounted_result_bytes = result_bytes;
+        let is_tracked = match &self.instance {
+            InstanceState::Present(instance) => instance.workload.is_tracking(),
+            _ => self.footprint.tracked_bytes > 0,
+        };
+        let tracked_bytes = if is_tracked && self.is_owner() { instance_bytes } else { 0 };
         // A long chain of deltas must not displace the inputs of other workloads.
         let slot_bytes = SLOT_BYTES + self.deltas.get_size_bytes();
-        let footprint =
-            Footprint { slot_bytes, instance_bytes, unallocated_bytes, restore_bytes, input_bytes };
+        let footprint = Footprint {
+            slot_bytes,
+            instance_bytes,
+            unallocated_bytes,
+            tracked_bytes,
+            restore_bytes,
+            input_bytes,
+        };
         if footprint != self.footprint {
             usage.input_bytes = usage.input_bytes + input_bytes - self.footprint.input_bytes;
             scope.host.memory.replace_footprint(self.app, self.footprint, footprint);
@@ -129,6 +156,22 @@ impl Slot {
         let idle_duration = scope.now.duration_since(self.used_at);
         let is_unused = std::mem::replace(&mut self.swept_at, scope.now) > self.used_at;
         let pressure = scope.host.memory.get_pressure(self.app);
+        let has_deltas =
+            self.get_instance().is_some_and(|instance| instance.workload.is_tracking());
+        if has_deltas && pressure > Pressure::None && self.is_ready_standby() {
+            self.deltas.is_standby_suspended = true;
+            self.evict(scope);
+        }
+        if self.deltas.is_standby_suspended && self.is_ready_standby() {
+            return true;
+        }
+        if !self.has_requested_standby
+            && self.footprint.tracked_bytes > 0
+            && scope.host.memory.needs_standby(self.footprint.tracked_bytes)
+        {
+            self.has_requested_standby = true;
+            scope.port.push_notice(Notice::StandbyNeeded(self.index));
+        }
         // Evicting an application's only instance would repeat its restore for every input.
         let is_forced = pressure == Pressure::EvictsBusy
             && victim == Some(self.app)

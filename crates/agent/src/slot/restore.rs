@@ -1,7 +1,6 @@
 //! Obtains a workload's instance and the deltas and inputs that it lacks from the shard.
 //!
-//! A large snapshot is decoded while it arrives, in short jobs that queue with the application's folds. The
-//! running workloads therefore wait for one such job at a time, and the restores get the remaining CPU time.
+//! A large snapshot is decoded while it arrives, in short jobs that take turns with those of other restores.
 
 mod download;
 
@@ -133,11 +132,13 @@ impl Restore {
 impl Slot {
     /// An evicted workload stays absent until there is a reason to restore it.
     fn needs_instance(&self) -> bool {
-        !self.is_idle() || !self.inputs.is_empty() || self.snapshot.is_requested
+        !self.deltas.is_standby_suspended
+            && (!self.is_idle() || !self.inputs.is_empty() || self.snapshot.is_requested)
     }
 
     /// Decodes the chunks that have arrived, and creates the instance with the last ones.
     pub(super) fn restore_instance(&mut self, scope: &mut Scope<'_>) -> WakeCondition {
+        self.update_standby_suspension(scope);
         let is_new = self.committed.offset == InputOffset(0);
         if matches!(self.instance, InstanceState::Absent) && is_new && self.needs_instance() {
             if !scope.host.memory.can_begin_restore(self.app, self.get_priority()) {
@@ -169,7 +170,7 @@ impl Slot {
             }
             DecoderState::Absent | DecoderState::Present(_) => {}
         }
-        let tier = if is_small { (!is_new).then_some(Tier::Restore) } else { Some(Tier::Short) };
+        let tier = if is_small { (!is_new).then_some(Tier::Restore) } else { Some(Tier::Decode) };
         let size_bytes = chunk_count * MAX_CHUNK_BYTES + initial_bytes;
         let request = match tier.map(|tier| self.request_job(scope, tier, size_bytes)) {
             Some(None) => return WakeCondition::Event,

@@ -139,6 +139,17 @@ fn a_gap_in_the_deltas_causes_a_snapshot() {
 }
 
 #[test]
+fn a_restore_folds_only_the_gap_in_the_deltas() {
+    let (mut cluster, info) = start_cluster(1, TakeoverPolicy::HedgingOnly);
+    intercept_step(&mut cluster, |steps| *steps = replace_delta(steps, StepDelta::Pending));
+    count_folds(&mut cluster, 20);
+    assert_eq!(cluster.describe_workload(KEY).snapshot_offset, info.snapshot_offset);
+    restart_agents(&mut cluster);
+    assert_eq!(count_folds(&mut cluster, 1), 2);
+    assert_eq!(cluster.get_status().divergence_count, 0);
+}
+
+#[test]
 fn no_delta_holds_a_discarded_early_input() {
     let (mut cluster, info) = start_cluster(1, TakeoverPolicy::HedgingOnly);
     FOLD_COUNT.set(0);

@@ -11,6 +11,7 @@ mod log_node;
 mod model;
 mod network;
 mod replay_bounds;
+mod restores;
 mod stalled_workloads;
 mod store_backlog;
 mod takeover;

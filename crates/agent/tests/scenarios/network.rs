@@ -5,6 +5,7 @@ use std::collections::{BTreeMap, VecDeque};
 use tailfold_protocol::{
     ConnectionId, NodeId,
     agent::AgentMessage,
+    codec::encode_value,
     machine::{Event, Network, Target},
     message::Message,
     step::StepBatch,
@@ -28,6 +29,15 @@ impl Wires {
         for connection in connections.map(|(connection, _)| *connection).collect::<Vec<_>>() {
             NodeNetwork { node, wires: self }.close(connection);
         }
+    }
+
+    /// Returns the size of the messages in the inbox of `node`.
+    pub fn count_undelivered_bytes(&self, node: NodeId) -> usize {
+        let measure_event = |event: &Event| match event {
+            Event::Message { message, .. } => encode_value(message).len(),
+            _ => 0,
+        };
+        self.inboxes.get(&node).into_iter().flatten().map(measure_event).sum()
     }
 
     fn deliver_event(&mut self, node: NodeId, event: Event) {
