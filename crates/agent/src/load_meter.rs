@@ -14,6 +14,11 @@ use tailfold_protocol::{
 /// The time constant with which an unsaturated agent's capacity returns to its core count. Leaders add
 /// work at that pace, so an agent that is still slow saturates gradually.
 const CAPACITY_RECOVERY_TIME: Duration = Duration::from_secs(30);
+/// The saturated time over which the capacity is averaged. An agent saturates mostly while its host
+/// withholds time, so a shorter one would report the worst moments of a noisy host.
+const CAPACITY_SMOOTHING_TIME: Duration = Duration::from_millis(500);
+/// A longer saturation is no noise, and replaces the average.
+const MAX_NOISE_DURATION: Duration = Duration::from_millis(100);
 /// A longer sample of a saturated agent contains a freeze, which says nothing about its capacity.
 const MAX_SATURATED_SAMPLE_DURATION: Duration = Duration::from_millis(250);
 const MIN_CAPACITY_CORES: f64 = 0.05;
@@ -35,6 +40,11 @@ pub struct LoadSample {
 pub struct LoadMeter {
     core_count: u16,
     capacity: f64,
+    /// Follows the busy rate more quickly during a saturation, and equals `capacity` otherwise.
+    current_capacity: f64,
+    saturated_duration: Duration,
+    /// The busy rate without recovery.
+    settled_rate: f64,
     busy_rate: f64,
     loop_rate: f64,
     recovery_rate: f64,
@@ -52,6 +62,9 @@ impl LoadMeter {
         Self {
             core_count,
             capacity: core_count.into(),
+            current_capacity: core_count.into(),
+            saturated_duration: Duration::ZERO,
+            settled_rate: 0.0,
             busy_rate: 0.0,
             loop_rate: 0.0,
             recovery_rate: 0.0,
@@ -90,8 +103,10 @@ impl LoadMeter {
             capacity_millicores: (self.capacity * 1e3).round() as u32,
             busy_millicores: (self.busy_rate * 1e3).round() as u32,
             utilization_permille: (utilization.max(self.loop_rate) * 1e3).round() as u32,
+            settled_permille: (self.settled_rate / self.capacity * 1e3).round() as u32,
             recovery_permille: (self.recovery_rate / self.capacity * 1e3).round() as u32,
-            queue_delay_us: (sample.waiting_cpu_time.as_secs_f64() / self.capacity * 1e6) as u32,
+            queue_delay_us: (sample.waiting_cpu_time.as_secs_f64() / self.current_capacity * 1e6)
+                as u32,
             ..AgentLoad::default()
         }
     }
@@ -120,12 +135,21 @@ impl LoadMeter {
         ] {
             smooth_value(average, rate, LOAD_SMOOTHING_TIME);
         }
+        let demand_rate = self.busy_rate - self.recovery_rate;
+        smooth_value(&mut self.settled_rate, demand_rate, AgentLoad::SETTLING_TIME);
         if !is_saturated {
             smooth_value(&mut self.capacity, self.core_count.into(), CAPACITY_RECOVERY_TIME);
+            (self.current_capacity, self.saturated_duration) = (self.capacity, Duration::ZERO);
         } else if duration <= MAX_SATURATED_SAMPLE_DURATION {
-            smooth_value(&mut self.capacity, busy_rate, LOAD_SMOOTHING_TIME);
+            smooth_value(&mut self.capacity, busy_rate, CAPACITY_SMOOTHING_TIME);
+            smooth_value(&mut self.current_capacity, busy_rate, LOAD_SMOOTHING_TIME);
+            self.saturated_duration += duration;
+            if self.saturated_duration > MAX_NOISE_DURATION {
+                self.capacity = self.current_capacity;
+            }
         }
         self.capacity = self.capacity.max(self.busy_rate).max(MIN_CAPACITY_CORES);
+        self.current_capacity = self.current_capacity.max(MIN_CAPACITY_CORES);
     }
 }
 
@@ -184,6 +208,14 @@ mod tests {
         agent.run_load(2000, 0.0, 1.0);
         assert!((1100..1300).contains(&agent.run_load(2000, 0.5, 4.0).capacity_millicores));
         assert_eq!(agent.run_load(2000, 5.0, 4.0).capacity_millicores, 4000);
+    }
+
+    #[test]
+    fn a_short_pause_of_the_host_barely_lowers_the_capacity() {
+        let mut agent = SampledAgent::new(1);
+        agent.run_load(2000, 0.5, 1.0);
+        agent.run_load(75, 0.5, 0.3);
+        assert!(agent.run_load(500, 0.5, 1.0).capacity_millicores > 850);
     }
 
     #[test]

@@ -21,7 +21,7 @@ const OUTAGE_DIAL_INTERVAL: Duration = Duration::from_millis(50);
 const MAX_DIALS_PER_ROUND: usize = 32;
 
 /// An agent that was dialed for its room stays connected this long, and then while it has buckets.
-const TRIAL_DURATION: Duration = Duration::from_secs(2);
+const TRIAL_DURATION: Duration = Duration::from_millis(500);
 
 pub(crate) struct AgentConnector {
     term: Term,

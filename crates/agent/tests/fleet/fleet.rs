@@ -35,9 +35,14 @@ const LOG_LATENCY_MS: u32 = 8;
 const HANDOVER_LATENCY_MS: u32 = 5;
 const FITNESS_INTERVAL_MS: u32 = 10;
 const DIAL_MS: u32 = 10;
-const TRIAL_MS: u32 = 2000;
+const TRIAL_MS: u32 = 500;
 const HEDGE_TIMEOUT_MS: u32 = 40;
 const SLICE_PERIOD_MS: u32 = 10;
+const NOISE_PERIOD_MS: u32 = 100;
+/// The mean of a noisy host's share. The share varies evenly by ±20% of a core, and one period in 50 has 0.3.
+pub const NOISY_HOST_SHARE: f64 = 0.79;
+/// The CPU time of a report that has no steps.
+const REPORT_US: f64 = 30.0;
 const DEADLINE_MS: u32 = 100;
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -57,6 +62,8 @@ pub struct Agent {
     pub speed: f64,
     /// The share of each [`SLICE_PERIOD_MS`] in which the machine runs it.
     pub capacity_cores: f64,
+    /// The share of `capacity_cores` that the host grants in this [`NOISE_PERIOD_MS`].
+    host_share: f64,
     pub memory_budget_bytes: f64,
     /// Of the states that it owns.
     pub memory_bytes: f64,
@@ -112,6 +119,8 @@ pub struct Outcome {
     on_time_count: u64,
     pub max_latency_ms: u32,
     pub move_count: u64,
+    /// The most connections between leaders and agents.
+    pub max_link_count: usize,
 }
 
 impl Outcome {
@@ -129,6 +138,7 @@ pub struct Fleet {
     pub replay_us: f64,
     /// Its inputs are in no outcome.
     pub ignored_key: Option<usize>,
+    pub has_noisy_hosts: bool,
     pub now_ms: u32,
     map: ClusterMap,
     leaders: Vec<Leader>,
@@ -183,6 +193,7 @@ impl Fleet {
             state_bytes: vec![100e3; KEY_COUNT],
             replay_us: 0.0,
             ignored_key: None,
+            has_noisy_hosts: false,
             now_ms: 0,
             map,
             leaders: (0..SHARD_COUNT).map(create_leader).collect(),
@@ -205,6 +216,7 @@ impl Fleet {
                 state: AgentState::Running,
                 speed: self.random.draw_value(0.8..1.2),
                 capacity_cores: if self.agents.len() % 4 == 3 { 0.5 } else { 1.0 },
+                host_share: 1.0,
                 memory_budget_bytes: f64::MAX,
                 memory_bytes: 0.0,
                 meter: LoadMeter::new(1),
@@ -246,9 +258,9 @@ impl Fleet {
         self.workloads[key].owner.expect("the key has had an input")
     }
 
-    /// Returns the mean number of agents that a leader is connected to.
+    /// Returns the number of connections between leaders and agents.
     pub fn count_links(&self) -> usize {
-        self.leaders.iter().map(|leader| leader.links.len()).sum::<usize>() / SHARD_COUNT
+        self.leaders.iter().map(|leader| leader.links.len()).sum()
     }
 
     /// Sums the outcomes of `seconds`. An input that still waits is late.
@@ -262,6 +274,7 @@ impl Fleet {
             on_time_count: total.on_time_count + second.on_time_count,
             max_latency_ms: total.max_latency_ms.max(second.max_latency_ms),
             move_count: total.move_count + second.move_count,
+            max_link_count: total.max_link_count.max(second.max_link_count),
         })
     }
 
@@ -269,6 +282,9 @@ impl Fleet {
         for _ in 0..duration_ms {
             self.outcomes.resize(self.now_ms as usize / 1000 + 1, Outcome::default());
             (0..SHARD_COUNT).for_each(|shard| self.poll_leader(shard));
+            let (link_count, second) = (self.count_links(), self.now_ms as usize / 1000);
+            self.outcomes[second].max_link_count =
+                self.outcomes[second].max_link_count.max(link_count);
             while let Some((_, key, agent)) =
                 self.handovers.pop_front_if(|(time_ms, ..)| *time_ms <= self.now_ms)
             {
@@ -284,8 +300,14 @@ impl Fleet {
                 self.route_workload(key);
             }
             for agent in 0..self.agents.len() {
+                let agent_time_ms = self.now_ms + agent as u32;
+                if self.has_noisy_hosts && agent_time_ms.is_multiple_of(NOISE_PERIOD_MS) {
+                    let is_burst = self.random.draw_index(50) == 0;
+                    self.agents[agent].host_share =
+                        if is_burst { 0.3 } else { self.random.draw_value(0.6..1.0) };
+                }
                 let Agent { state, capacity_cores, .. } = self.agents[agent];
-                let phase_ms = (self.now_ms + agent as u32) % SLICE_PERIOD_MS;
+                let phase_ms = agent_time_ms % SLICE_PERIOD_MS;
                 if matches!(state, AgentState::Running | AgentState::Stopping)
                     && f64::from(phase_ms) < capacity_cores * f64::from(SLICE_PERIOD_MS)
                 {
@@ -418,7 +440,7 @@ impl Fleet {
 
     fn run_agent(&mut self, index: usize) {
         let agent = &mut self.agents[index];
-        agent.credit_us += 1e3;
+        agent.credit_us += 1e3 * agent.host_share;
         while agent.credit_us > 0.0 {
             let mut work_us = 0.0;
             for queue in &mut agent.restore_queues {
@@ -508,6 +530,10 @@ impl Fleet {
             let is_due = has_usage || is_load_urgent(&load, &port.reported_load);
             if is_due {
                 port.reported_load = load;
+            }
+            if is_due && !port.has_inputs {
+                agent.credit_us -= REPORT_US;
+                agent.cpu_us += REPORT_US;
             }
             if std::mem::take(&mut port.has_inputs) || is_due {
                 leader.is_plan_due |= leader.planner.record_load(now, to_node(index), load);

@@ -8,7 +8,7 @@ mod traffic;
 use std::ops::Range;
 
 use self::{
-    fleet::{AgentState, Fleet, Outcome, SHARD_COUNT},
+    fleet::{AgentState, Fleet, NOISY_HOST_SHARE, Outcome, SHARD_COUNT},
     traffic::{KEY_COUNT, Random},
 };
 
@@ -36,6 +36,14 @@ fn start_fleet_with_large_states(utilization: f64) -> Fleet {
     warm_up(fleet)
 }
 
+/// From 72 agents, each has one home shard.
+fn start_noisy_fleet(agent_count: usize, utilization: f64) -> Fleet {
+    let seed = read_variable("TAILFOLD_FLEET_SEED", 1) as u64;
+    let mut fleet = Fleet::new(agent_count, utilization * NOISY_HOST_SHARE, seed);
+    fleet.has_noisy_hosts = true;
+    warm_up(fleet)
+}
+
 /// Raises the load gradually.
 fn warm_up(mut fleet: Fleet) -> Fleet {
     for rate_factor in [0.25, 0.5, 0.75, 1.0, 1.0, 1.0] {
@@ -51,12 +59,12 @@ fn check_outcome(fleet: &mut Fleet, seconds: Range<usize>, min_on_time_share: f6
     let end_ms = (WARMUP_S + seconds.end) as u32 * 1000 + 100;
     fleet.run_for(end_ms.saturating_sub(fleet.now_ms));
     let outcome = fleet.summarize_seconds(WARMUP_S + seconds.start..WARMUP_S + seconds.end);
-    let Outcome { max_latency_ms, move_count, .. } = outcome;
+    let Outcome { max_latency_ms, move_count, max_link_count, .. } = outcome;
     let (share, link_count) = (outcome.get_on_time_share(), fleet.count_links());
     let name = std::thread::current().name().unwrap_or_default().to_owned();
     println!(
         "{name}: seconds={seconds:?} on_time_share={share:.5} max_latency_ms={max_latency_ms} \
-         move_count={move_count} link_count={link_count}"
+         move_count={move_count} link_count={link_count} max_link_count={max_link_count}"
     );
     assert!(share >= min_on_time_share && max_latency_ms <= MAX_LATENCY_MS);
     outcome
@@ -218,4 +226,39 @@ fn a_key_that_overloads_a_slow_core_alone_leaves_it() {
     let owner = fleet.get_owner(0);
     fleet.agents[owner].speed = 0.3;
     check_outcome(&mut fleet, 2..10, 0.999);
+}
+
+#[test]
+fn noisy_hosts_cause_few_moves() {
+    let mut fleet = start_noisy_fleet(96, 0.6);
+    let outcome = check_outcome(&mut fleet, 6..16, 0.999);
+    assert!(outcome.move_count < 35 * fleet.agents.len() as u64);
+}
+
+/// Loses a zone for 6 s, and checks the outputs from 8 s after its return.
+fn run_noisy_zone_loss(utilization: f64, min_on_time_share: f64) {
+    let mut fleet = start_noisy_fleet(300, utilization);
+    for state in [AgentState::Dead, AgentState::Running] {
+        fleet.agents.iter_mut().step_by(3).for_each(|agent| agent.state = state);
+        fleet.run_for(6000);
+    }
+    fleet.run_for(6000);
+    let recovered = fleet.summarize_seconds(WARMUP_S + 14..WARMUP_S + 17).get_on_time_share();
+    let max_link_count = fleet.summarize_seconds(0..WARMUP_S + 18).max_link_count;
+    println!(
+        "utilization={utilization} on_time_share={recovered:.5} max_link_count={max_link_count}"
+    );
+    assert!(recovered >= min_on_time_share);
+    assert!(max_link_count <= fleet.agents.len() * 3 / 2);
+    assert!(fleet.count_links() <= fleet.agents.len() * 4 / 3);
+}
+
+#[test]
+fn borrows_few_agents_while_a_lost_zone_keeps_noisy_hosts_busy() {
+    run_noisy_zone_loss(0.6, 0.999);
+}
+
+#[test]
+fn borrows_few_agents_while_a_lost_zone_overloads_noisy_hosts() {
+    run_noisy_zone_loss(0.75, 0.9);
 }

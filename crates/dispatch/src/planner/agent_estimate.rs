@@ -9,13 +9,13 @@ use tailfold_protocol::{
     agent::{AgentLoad, LOAD_SMOOTHING_TIME, URGENT_QUEUE_DELAY_US},
 };
 
-/// The time constant of the settled level. Noise in the reports does not last this long.
-const SETTLING_TIME: Duration = Duration::from_millis(1500);
 /// A queue counts as the load that would remove it in this time, up to [`MAX_QUEUE_LEVEL`].
 const DRAIN_TIME: Duration = Duration::from_millis(200);
 const MAX_QUEUE_LEVEL: f32 = 0.5;
 /// A queue this long need not grow to be an overload.
 const STANDING_QUEUE_DELAY_US: u32 = 40_000;
+/// Below this level, a shorter queue comes from a pause of the host, and ends without a move.
+const MIN_OVERLOAD_LEVEL: f32 = 0.8;
 /// From this level, restores can explain a queue, which then ends with them.
 const MIN_RECOVERY_LEVEL: f32 = 0.2;
 /// The time for a handover and for a sample that shows it.
@@ -44,7 +44,7 @@ impl AgentEstimate {
             load,
             reported_at: now,
             previous_queue_delay_us: 0,
-            settled_level: load.utilization_permille as f32 / 1e3,
+            settled_level: load.settled_permille as f32 / 1e3,
             unreported_level: 0.0,
             relieved_at: None,
             restored_at: now,
@@ -58,7 +58,7 @@ impl AgentEstimate {
         self.previous_queue_delay_us = std::mem::replace(&mut self.load, load).queue_delay_us;
         self.unreported_level *= 1.0 - get_weight(LOAD_SMOOTHING_TIME);
         let level = self.get_demand_level().min(1.0 + MAX_QUEUE_LEVEL);
-        self.settled_level += (level - self.settled_level) * get_weight(SETTLING_TIME);
+        self.settled_level += (level - self.settled_level) * get_weight(AgentLoad::SETTLING_TIME);
     }
 
     /// Expects `cores` more demand, or less if it is negative.
@@ -117,9 +117,12 @@ impl AgentEstimate {
         self.settled_level
     }
 
+    pub fn get_queue_delay(&self) -> Duration {
+        Duration::from_micros(self.load.queue_delay_us.into())
+    }
+
     pub fn get_queue_level(&self) -> f32 {
-        let delay = Duration::from_micros(self.load.queue_delay_us.into());
-        delay.div_duration_f32(DRAIN_TIME).min(MAX_QUEUE_LEVEL)
+        self.get_queue_delay().div_duration_f32(DRAIN_TIME).min(MAX_QUEUE_LEVEL)
     }
 
     /// Returns whether the agent's queue grows or stands, and this leader has seen the effect of its
@@ -128,7 +131,8 @@ impl AgentEstimate {
         let (previous_us, delay_us) = (self.previous_queue_delay_us, self.load.queue_delay_us);
         previous_us >= URGENT_QUEUE_DELAY_US
             && (!self.is_recovering() || self.get_demand_level() >= 1.0)
-            && delay_us >= previous_us.min(STANDING_QUEUE_DELAY_US)
+            && (delay_us >= STANDING_QUEUE_DELAY_US
+                || (delay_us >= previous_us && self.get_recent_level() >= MIN_OVERLOAD_LEVEL))
             && self.relieved_at.is_none_or(|time| time + HANDOVER_TIME <= self.reported_at)
     }
 }

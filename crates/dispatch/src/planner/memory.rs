@@ -38,8 +38,7 @@ impl Planner {
     }
 
     fn shed_memory(&mut self, now: MonotonicTime, agent: AgentIndex) -> bool {
-        let mut targets = self.fleet.list_targets(false);
-        targets.retain(|target| self.is_member(target.agent));
+        let mut targets = self.list_members(false);
         let agents = targets.iter().map(|target| target.agent).chain([agent]);
         let (used_bytes, budget_bytes) = agents
             .map(|agent| self.fleet.estimates[&agent].get_memory_bytes())

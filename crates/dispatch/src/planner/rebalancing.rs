@@ -18,12 +18,15 @@ const MIN_LEVEL_GAP: f32 = 0.06;
 const MAX_LEVEL_GAP: f32 = 0.2;
 /// A bucket moves only if it asks for more CPU time in this many seconds than its move takes.
 const PAYBACK_S: f32 = 4.0;
+/// The same on an agent with this queue, whose inputs stay late until something moves.
+const LATE_PAYBACK_S: f32 = 20.0;
+const LATE_QUEUE_DELAY: Duration = Duration::from_millis(200);
 /// The time over which the restores of returning buckets count.
 const RETURN_HORIZON_S: f32 = 10.0;
 /// What each move costs besides, if the shard's agents did nothing but restore.
 const FULL_RECOVERY_SURCHARGE_S: f32 = 0.2;
 const WORKLOAD_MOVE_S: f32 = 0.001;
-const MOVED_BYTES_PER_S: f32 = 200e6;
+const MOVED_BYTES_PER_S: f32 = 400e6;
 /// A longer restore runs at a low priority, so it takes little from the new agent's inputs. It gets about
 /// [`RESTORE_CPU_SHARE`], and the agent receives no second one meanwhile.
 const LONG_MOVE_S: f32 = 0.04;
@@ -43,7 +46,6 @@ const TRIAL_INTERVAL_FACTOR: u32 = 16;
 /// above [`LARGE_LEVEL`] fits nowhere in a busy fleet, so it may displace smaller ones.
 const MAX_TARGET_LEVEL: f32 = 0.92;
 const LARGE_LEVEL: f32 = 0.2;
-const MIN_BORROWED_ROOM: f32 = 0.15;
 /// Bounds what one overloaded agent adds to a mean.
 const MAX_COUNTED_LEVEL: f32 = 1.5;
 /// The room of a full agent when buckets have to go somewhere.
@@ -87,8 +89,10 @@ pub(super) struct Target {
     pub agent: AgentIndex,
     pub capacity_cores: f32,
     pub level: f32,
+    /// The higher of `level` and the level over seconds.
+    pub lasting_level: f32,
     pub free_bytes: f32,
-    shard_count: f32,
+    pub shard_count: f32,
     restored_at: MonotonicTime,
 }
 
@@ -111,6 +115,7 @@ impl Target {
         let other_count = (leader_count.min(self.shard_count) - 1.0) / 2.0;
         let cores = cores + other_count * cores.min(MIN_LEVEL_GAP / 2.0);
         self.level += cores / self.capacity_cores;
+        self.lasting_level += cores / self.capacity_cores;
         fleet.add_demand(self.agent, cores);
     }
 }
@@ -178,11 +183,13 @@ impl Fleet {
                     && estimate.get_free_bytes() >= 0.0
             })
             .map(|(agent, estimate)| {
-                let min_level = if is_urgent { 0.0 } else { estimate.get_settled_level() };
+                let level = estimate.get_recent_level() + estimate.get_queue_level();
+                let lasting_level = level.max(estimate.get_settled_level());
                 Target {
                     agent: *agent,
                     capacity_cores: estimate.get_capacity_cores(),
-                    level: estimate.get_recent_level().max(min_level) + estimate.get_queue_level(),
+                    level: if is_urgent { level } else { lasting_level },
+                    lasting_level,
                     free_bytes: estimate.get_free_bytes(),
                     shard_count: estimate.get_shard_count(),
                     restored_at: estimate.restored_at,
@@ -242,10 +249,6 @@ struct Source {
 }
 
 impl Planner {
-    pub(super) fn is_member(&self, agent: AgentIndex) -> bool {
-        self.used_agents.contains(&agent) || self.fleet.is_home(agent)
-    }
-
     pub(super) fn get_bucket_mut(&mut self, candidate: &Candidate) -> &mut Bucket {
         let table = self.applications[candidate.app_index].table.as_mut();
         &mut table.expect("a candidate is a bucket of a table").buckets[candidate.bucket_index]
@@ -262,10 +265,23 @@ impl Planner {
         candidates
     }
 
-    /// Returns the demand of the buckets that `agent` runs.
-    pub(super) fn estimate_agent_cores(&self, agent: AgentIndex) -> f32 {
-        let candidates = self.list_buckets(|bucket| bucket.get_agent() == agent);
-        candidates.iter().map(|candidate| candidate.cores).sum()
+    /// Returns the demand of the buckets that each included agent runs.
+    pub(super) fn estimate_used_cores(
+        &self,
+        is_included: impl Fn(AgentIndex) -> bool,
+    ) -> BTreeMap<AgentIndex, f32> {
+        let agents = Vec::from_iter(self.used_agents.iter().copied().filter(|x| is_included(*x)));
+        let mut cores = BTreeMap::new();
+        if agents.is_empty() {
+            return cores;
+        }
+        let is_included = |bucket: &Bucket| agents.binary_search(&bucket.get_agent()).is_ok();
+        for (index, application) in self.applications.iter().enumerate() {
+            for (bucket, candidate) in application.list_candidates(index, is_included) {
+                *cores.entry(bucket.get_agent()).or_default() += candidate.cores;
+            }
+        }
+        cores
     }
 
     /// Gives each of `candidates` to one of `targets`, however full they are. Returns whether any moved.
@@ -339,7 +355,8 @@ impl Planner {
             let is_left_to_standby = bucket.has_standby && bucket.substitute.is_none();
             !is_left_to_standby && !self.fleet.is_fit(bucket.get_agent())
         });
-        let targets = self.fleet.list_targets(true);
+        let mut targets = self.fleet.list_targets(true);
+        self.retain_usable_targets(&mut targets);
         let assign_agent = |bucket: &mut Bucket, agent| {
             bucket.substitute = Some(agent).filter(|agent| *agent != bucket.owner)
         };
@@ -348,7 +365,8 @@ impl Planner {
 
     /// Lists the overloaded agents, and with `is_round` those that have been busier than another.
     fn list_sources(&self, is_round: bool) -> BTreeMap<AgentIndex, Source> {
-        let targets = self.fleet.list_targets(false);
+        let mut targets = self.fleet.list_targets(false);
+        self.retain_usable_targets(&mut targets);
         let lowest_level = targets.iter().map(|target| target.level).fold(f32::MAX, f32::min);
         let min_level = lowest_level + compute_level_gap(compute_mean_level(&targets));
         let estimates = self.fleet.estimates.iter();
@@ -399,6 +417,8 @@ impl Planner {
         let Source { level, is_urgent, mut candidates } = source;
         let estimate = self.fleet.estimates.get_mut(&agent).expect("a source has an estimate");
         let capacity_cores = estimate.get_capacity_cores();
+        let is_late = estimate.get_queue_delay() >= LATE_QUEUE_DELAY;
+        let payback_s = if is_late { LATE_PAYBACK_S } else { PAYBACK_S };
         let own_cores: f32 = candidates.iter().map(|candidate| candidate.cores).sum();
         let leader_count = (estimate.get_recent_level() * capacity_cores / own_cores)
             .min(estimate.get_shard_count())
@@ -407,22 +427,17 @@ impl Planner {
             estimate.record_relief(now);
         }
         let mut targets = self.fleet.list_targets(is_urgent);
+        self.retain_usable_targets(&mut targets);
         let mean_level = compute_mean_level(&targets);
         let gap = compute_level_gap(mean_level);
-        // A further agent costs a connection, so the shard must be busy and the agent clearly less so.
-        let max_borrowed_level =
-            mean_level - MIN_BORROWED_ROOM * if mean_level > MAX_TARGET_LEVEL { 1.0 } else { 2.0 };
-        targets.retain(|target| {
-            target.agent != agent
-                && (self.is_member(target.agent) || target.level < max_borrowed_level)
-        });
+        targets.retain(|target| target.agent != agent);
         // The agent's other leaders move the same fraction of their buckets.
         let mut remaining_cores = own_cores * (level - mean_level) / level;
         // Restores that already take much time show that moves cost more than their estimate.
         let recovery_levels = self.fleet.estimates.values().map(AgentEstimate::get_recovery_level);
         let recovery_level = recovery_levels.sum::<f32>() / self.fleet.estimates.len() as f32;
         let surcharge_s = recovery_level * FULL_RECOVERY_SURCHARGE_S;
-        candidates.retain(|candidate| candidate.cores * PAYBACK_S > candidate.move_s + surcharge_s);
+        candidates.retain(|candidate| candidate.cores * payback_s > candidate.move_s + surcharge_s);
         sort_by_gain(&mut candidates);
 
         let mut moved_cores = 0.0;

@@ -26,6 +26,8 @@ pub struct AgentLoad {
     /// The busy time plus the growth of the waiting work, in thousandths of the capacity, or the
     /// event loop's share of its core if that is higher. It exceeds 1000 in an overload.
     pub utilization_permille: u32,
+    /// The busy time without recovery, in thousandths of the capacity, over [`Self::SETTLING_TIME`].
+    pub settled_permille: u32,
     /// The part of the utilization that restores, replays, standbys and migrations take.
     pub recovery_permille: u32,
     /// The time that its live waiting inputs need at its capacity. 0 if a core was idle in the last
@@ -38,6 +40,11 @@ pub struct AgentLoad {
     pub memory_budget_bytes: u64,
     /// The leaders that are connected to it.
     pub shard_count: u16,
+}
+
+impl AgentLoad {
+    /// The noise of a host or of the arrivals does not last this long.
+    pub const SETTLING_TIME: std::time::Duration = std::time::Duration::from_millis(1500);
 }
 
 /// What the workloads that an agent owns in one shard have used since its previous such report.
