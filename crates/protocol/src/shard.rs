@@ -263,6 +263,8 @@ pub enum ShardResponse {
     Import(crate::import::ImportStatus),
     Deltas(crate::delta::DeltaBatch),
     ModuleRange(crate::blob::BlobRange),
+    /// The read waits for the archive, which is answering. Its response follows under the same id.
+    InProgress,
 }
 
 /// A workload's committed position and the nodes that serve it.

@@ -13,10 +13,12 @@ use tailfold_flow_control::{FairQueue, Isolation, Tenant, WorkClass, WorkSize};
 use tailfold_protocol::{
     AppId, Error, InputOffset, MonotonicTime, Role, WorkloadIndex,
     shard::{ShardRequest, ShardResponse, WorkloadQuery, WorkloadRef},
+    time::select_earliest,
+    version::FormatVersion,
 };
 use tailfold_service::{Context, Requester, Session};
 use tailfold_shard_state::ShardState;
-use tailfold_storage::{GroupStore, Query, ReadResult};
+use tailfold_storage::{GroupStore, Query, ReadResult, Storage};
 
 use crate::{answers::check_queued_read, tenant_reader::TenantReader};
 
@@ -29,6 +31,8 @@ const NOMINAL_RESULT_BYTES: usize = 1 << 10;
 const MAX_RESULT_BYTES_PER_POLL: usize = 512 << 10;
 const MAX_QUEUED_RESPONSE_BYTES: usize = 16 << 20;
 const MAX_OUTPUT_WAIT: Duration = Duration::from_secs(60);
+/// Well below the time after which a client suspects the leader and repeats a request.
+const PROGRESS_INTERVAL: Duration = Duration::from_secs(1);
 
 pub struct PendingRead {
     pub requester: Requester,
@@ -77,8 +81,40 @@ pub struct Reads {
     /// Dropping a value cancels its query.
     running_queries: BTreeMap<Requester, Arc<()>>,
     reader: TenantReader<Requester>,
+    progress: ProgressReporter,
     /// By application and by whether agents sent the reads. Each pending read holds a reference.
     counters: BTreeMap<(Option<AppId>, bool), Arc<()>>,
+}
+
+/// Tells clients that their queries wait for an archive which is answering, so that they keep waiting.
+/// A repeated request would only join the end of the queue.
+#[derive(Default)]
+struct ProgressReporter {
+    /// Of queued and running queries.
+    requesters: BTreeSet<Requester>,
+    /// When the next report is due, and the node's count of archive reads at the previous one.
+    next_report: Option<(MonotonicTime, u64)>,
+}
+
+impl ProgressReporter {
+    /// Returns the time of the next call.
+    fn poll(&mut self, context: &mut Context<'_>, storage: &Storage) -> Option<MonotonicTime> {
+        if self.requesters.is_empty() || !storage.has_archive() {
+            self.next_report = None;
+            return None;
+        }
+        let (now, read_count) = (context.now.monotonic, storage.count_archive_reads());
+        if let Some((_, previous_count)) = self.next_report.take_if(|(time, _)| *time <= now)
+            && previous_count != read_count
+        {
+            for requester in &self.requesters {
+                if context.network.get_wire_version(requester.connection) >= FormatVersion::V5 {
+                    requester.send_shard_result(context, Ok(ShardResponse::InProgress));
+                }
+            }
+        }
+        Some(self.next_report.get_or_insert((now + PROGRESS_INTERVAL, read_count)).0)
+    }
 }
 
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -194,11 +230,27 @@ impl Reads {
             Query::Outputs { .. } => WorkClass::RecentOutputs,
             _ => WorkClass::Queries,
         });
+        // A call has the deadline that its caller chose, and an agent has its own requests.
+        if tenant.class != WorkClass::LiveOutputs
+            && matches!(read.session.peer.role, Role::Client | Role::Gateway)
+        {
+            self.progress.requesters.insert(read.requester);
+        }
         self.queued_queries.push(tenant, (read, query), WorkSize::from_read(NOMINAL_RESULT_BYTES));
     }
 
     /// Starts queued queries and sends the completed results. Returns the time of the next call.
     pub fn poll_queries(
+        &mut self,
+        context: &mut Context<'_>,
+        (state, store): (&ShardState, &GroupStore),
+        isolation: &Isolation,
+    ) -> Option<MonotonicTime> {
+        let deadline = self.run_queries(context, (state, store), isolation);
+        select_earliest(deadline, self.progress.poll(context, store.get_storage()))
+    }
+
+    fn run_queries(
         &mut self,
         context: &mut Context<'_>,
         (state, store): (&ShardState, &GroupStore),
@@ -216,6 +268,7 @@ impl Reads {
                 );
                 result_bytes += size_bytes;
                 self.running_queries.remove(&requester);
+                self.progress.requesters.remove(&requester);
                 requester.send_shard_result(context, result.and_then(convert_result));
                 continue;
             }
@@ -229,10 +282,12 @@ impl Reads {
                 return self.queued_queries.find_ready_time(now, shares, is_admitted);
             };
             result_bytes += NOMINAL_RESULT_BYTES;
-            if context.network.get_queued_bytes(requester.connection) > MAX_QUEUED_RESPONSE_BYTES {
-                let reason = "the connection does not read its responses".into();
-                requester.send_error(context, Error::Overloaded(reason));
-            } else if let Err(error) = check_queued_read(state, &request) {
+            let admission = match context.network.get_queued_bytes(requester.connection) {
+                ..=MAX_QUEUED_RESPONSE_BYTES => check_queued_read(state, &request),
+                _ => Err(Error::Overloaded("the connection does not read its responses".into())),
+            };
+            if let Err(error) = admission {
+                self.progress.requesters.remove(&requester);
                 requester.send_error(context, error);
             } else {
                 let guard = self.running_queries.entry(requester).or_default();
@@ -250,6 +305,7 @@ impl Reads {
         self.ready.retain(|read| !is_cancelled(read.requester));
         self.queued_queries.retain(|(read, _)| !is_cancelled(read.requester));
         self.running_queries.retain(|requester, _| !is_cancelled(*requester));
+        self.progress.requesters.retain(|requester| !is_cancelled(*requester));
     }
 
     /// Returns every unanswered requester when the leadership ends.

@@ -44,6 +44,10 @@ impl Cache {
         self.0.weight()
     }
 
+    pub fn get<T: Any + Send + Sync>(&self, key: CacheKey) -> Option<Arc<T>> {
+        self.0.get(&key).and_then(|(value, _)| value.downcast().ok())
+    }
+
     /// Like [`Self::get_or_load`], but waits for a concurrent load of `key`.
     pub fn load_once<T: Any + Send + Sync>(
         &self,
@@ -65,7 +69,7 @@ impl Cache {
         key: CacheKey,
         load: impl FnOnce() -> Result<(T, usize), StorageError>,
     ) -> Result<Arc<T>, StorageError> {
-        if let Some(value) = self.0.get(&key).and_then(|(value, _)| value.downcast().ok()) {
+        if let Some(value) = self.get(key) {
             return Ok(value);
         }
         let (value, size_bytes) = load()?;

@@ -22,7 +22,7 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use tailfold_protocol::{
     Digest, LogIndex, Term, Timestamp, WorkloadIndex,
-    codec::{decode_prefix, decode_prefix_in, encode_into, encode_into_in},
+    codec::{decode_prefix_in, encode_into_in},
     version::{FormatVersion, since_v2},
 };
 use xxhash_rust::xxh3::xxh3_64;
@@ -92,6 +92,11 @@ pub(crate) struct ReceivedDamage {
     pub file_hashes: Vec<u128>,
     /// The replica's earlier segments, which can be the only intact copy of a damaged block's records.
     pub replaced_segments: Vec<Segment>,
+}
+
+/// Release 0.4 wrote [`ReceivedDamage`] in its latest version, whatever the manifest's.
+fn select_damage_version(manifest_version: FormatVersion) -> FormatVersion {
+    manifest_version.max(FormatVersion::V4)
 }
 
 #[derive(Clone, Default, Serialize, Deserialize)]
@@ -183,7 +188,8 @@ impl Manifest {
         encode_into_in(self.version, self, &mut bytes)
             .expect("the files have the manifest's version");
         if !self.received_damage.file_hashes.is_empty() {
-            encode_into(&self.received_damage, &mut bytes);
+            encode_into_in(select_damage_version(self.version), &self.received_damage, &mut bytes)
+                .expect("the replaced segments are no newer than the manifest");
         }
         let checksum_size = size_of::<u64>();
         bytes.resize(
@@ -219,7 +225,8 @@ impl Manifest {
             }
             Some(Ok(manifest)) => Ok(Self {
                 version,
-                received_damage: decode_prefix(&mut body).unwrap_or_default(),
+                received_damage: decode_prefix_in(select_damage_version(version), &mut body)
+                    .unwrap_or_default(),
                 ..manifest
             }),
             Some(Err(error)) => Err(StorageError::new_corrupt(path, error)),

@@ -11,10 +11,13 @@ use crate::{
     fs::FileSystem,
     memtable::MemtablePools,
     quota::Quota,
+    segment::RangeCache,
 };
 
 /// Leaves threads of `JobClass::Archive` free for queries.
 const MAX_ARCHIVE_JOB_COUNT: u64 = 2;
+/// With an archive, this part of `cache_size_bytes` holds its recently read ranges.
+const RANGE_CACHE_DIVISOR: u64 = 4;
 
 /// Cheap to clone.
 #[derive(Clone)]
@@ -31,6 +34,7 @@ pub struct Storage {
     pub(crate) space_reserve: Option<Arc<crate::space_reserve::SpaceReserve>>,
     pub(crate) blobs: Arc<BlobStore>,
     pub(crate) cache: Arc<Cache>,
+    pub(crate) ranges: Arc<RangeCache>,
     pub(crate) memtable_pools: Arc<MemtablePools>,
     pub(crate) key_filter_quota: Arc<Quota>,
     pub(crate) archive_job_quota: Arc<Quota>,
@@ -51,6 +55,7 @@ impl Storage {
             backup: None,
             space_reserve: None,
             cache: Arc::new(Cache::new(config.cache_size_bytes)),
+            ranges: Arc::new(RangeCache::new(config.cache_size_bytes / RANGE_CACHE_DIVISOR)),
             memtable_pools: Arc::new(MemtablePools::new(config.seal_size_bytes)),
             key_filter_quota: Quota::new(config.key_filter_size_bytes),
             archive_job_quota: Quota::new(MAX_ARCHIVE_JOB_COUNT),
@@ -62,7 +67,9 @@ impl Storage {
 
     /// Returns the size of the cached blocks and of the key filters in memory.
     pub fn get_cached_bytes(&self) -> u64 {
-        self.cache.get_size_bytes() + self.config.key_filter_size_bytes
+        self.cache.get_size_bytes()
+            + self.ranges.get_size_bytes()
+            + self.config.key_filter_size_bytes
             - self.key_filter_quota.get_available()
     }
 
@@ -92,7 +99,14 @@ impl Storage {
     }
 
     pub fn with_archive(self, archive: Arc<dyn Archive>) -> Self {
-        Self { archive: Some(archive), ..self }
+        let size_bytes = self.config.cache_size_bytes;
+        let cache = Arc::new(Cache::new(size_bytes - size_bytes / RANGE_CACHE_DIVISOR));
+        Self { archive: Some(archive), cache, ..self }
+    }
+
+    /// Returns the number of requests that the archive has answered for queries.
+    pub fn count_archive_reads(&self) -> u64 {
+        self.ranges.get_completed_count()
     }
 
     /// Like [`Self::with_archive`], with the archive at the URL of `archive`. Sends no request.

@@ -1,6 +1,6 @@
 //! Executes queries over consecutive segments and memtables.
 
-use std::cell::Cell;
+use std::{cell::Cell, ops::Range};
 
 use bytes::Bytes;
 use tailfold_protocol::{
@@ -16,7 +16,7 @@ use crate::{
     SequencedOutputBatch, StorageError,
     memtable::Memtable,
     record::{Bound, DELTA_MARK, Record, Stream, Tail, Tails, Visitor},
-    segment::{Access, Segment, SegmentReader, Stage, count_bases, read_tails},
+    segment::{Access, Scan, ScanEnd, Segment, SegmentReader, Stage, count_bases, read_tails},
 };
 
 /// The number of small deltas in one result, for the read-ahead.
@@ -28,7 +28,7 @@ pub(crate) struct RecordSources<'a> {
     pub memtables: &'a [&'a Memtable],
     /// The tails of the queried workload before `memtables`.
     pub flushed_tails: Tails,
-    pub access: Access,
+    pub access: Access<'a>,
 }
 
 /// Timestamps precede 1970 only in a query, where 0 selects the same inputs.
@@ -161,7 +161,8 @@ impl RecordSources<'_> {
         let index = self.find_source(0, workload, stream, Bound::Key(offset.saturating_add(1)))?;
         let mut found = self.read_tail_before(index, workload, stream)?.key_end.checked_sub(1);
         if index < self.count_sources() {
-            self.scan_source(index, workload, stream, Bound::Key(0), u32::MAX, &mut |record| {
+            let scan = Scan { workload, stream, bound: Bound::Key(0), expected_count: u32::MAX };
+            self.scan_source(index..index + 1, scan, &mut |record| {
                 let is_candidate = record.id.key <= offset;
                 if is_candidate {
                     found = Some(record.id.key);
@@ -216,7 +217,10 @@ impl RecordSources<'_> {
             // A segment has an index of the times. A memtable's scan costs as much as it covers.
             let is_indexed = stream == Stream::Inputs && index < self.segments.len();
             let bound = if is_indexed { Bound::Order(min_order) } else { Bound::Key(from) };
-            self.scan_source(index, workload, stream, bound, 1, &mut |record| {
+            // Without an index, the first unexpired record can be anywhere in the source.
+            let expected_count = if is_indexed { 1 } else { u32::MAX };
+            let scan = Scan { workload, stream, bound, expected_count };
+            self.scan_source(index..end_index, scan, &mut |record| {
                 let is_expired = record.id.order < min_order || record.sequence < min_sequence;
                 if !is_expired {
                     first = record.id.key;
@@ -249,6 +253,7 @@ impl RecordSources<'_> {
         self.scan_workload(workload.0, Stream::Chunks, bound, max_count, &mut |record| {
             if record.id.order <= through.0 && record.sequence == u64::from(DELTA_MARK) {
                 result = decode_stored(record.payload).map(|delta| batch.push(&delta));
+                self.allow_partial_result();
             }
             record.id.order < through.0 && result.is_ok() && batch.get_size_bytes() < max_bytes
         })?;
@@ -321,6 +326,7 @@ impl RecordSources<'_> {
             if remaining_count > 0 {
                 remaining_count -= 1;
                 result = push(record);
+                self.allow_partial_result();
             }
             remaining_count > 0 && result == Ok(true)
         })?;
@@ -352,14 +358,15 @@ impl RecordSources<'_> {
             if count.get() < limit {
                 count.set(count.get() + 1);
                 result = push(record);
+                self.allow_partial_result();
             }
             count.get() < limit && result == Ok(true)
         };
         for base in
             self.segments[..count_bases(self.segments)].iter().take_while(|_| count.get() == 0)
         {
-            SegmentReader::new(base, self.access)
-                .scan_workload(workload, stream, bound, limit, visit)?;
+            let scan = Scan { workload, stream, bound, expected_count: limit };
+            SegmentReader::new(base, self.access).scan_workload(scan, visit)?;
         }
         if count.get() == 0 {
             self.scan_workload(workload, stream, bound, limit, visit)?;
@@ -372,67 +379,109 @@ impl RecordSources<'_> {
         &self,
         workload: u32,
         stream: Stream,
-        mut bound: Bound,
+        bound: Bound,
         expected_count: u32,
         visit: &mut Visitor<'_>,
     ) -> Result<(), StorageError> {
+        let (mut scan, visited_count) =
+            (Scan { workload, stream, bound, expected_count }, Cell::new(0u32));
+        let visit = &mut |record: &Record<'_>| {
+            visited_count.set(visited_count.get().saturating_add(1));
+            visit(record)
+        };
         let mut index = self.find_source(0, workload, stream, bound)?;
         while index < self.count_sources()
-            && self.scan_source(index, workload, stream, bound, expected_count, visit)?
+            && self.scan_source(index..self.count_sources(), scan, visit)?
         {
-            index += 1;
-            bound = Bound::Key(self.read_tail_before(index, workload, stream)?.key_end);
-            if index < self.count_sources()
-                && !bound.precedes(self.read_tail_before(index + 1, workload, stream)?)
-            {
-                index = self.find_source(index + 1, workload, stream, bound)?;
-            }
+            scan.expected_count = expected_count.saturating_sub(visited_count.get());
+            index = self.advance_scan(index, &mut scan)?;
         }
         Ok(())
     }
 
+    /// Moves `scan` past the source at `index`. Returns the next source that has its records.
+    fn advance_scan(&self, index: usize, scan: &mut Scan) -> Result<usize, StorageError> {
+        let (Scan { workload, stream, .. }, next) = (*scan, index + 1);
+        scan.bound = Bound::Key(self.read_tail_before(next, workload, stream)?.key_end);
+        if next == self.count_sources()
+            || scan.bound.precedes(self.read_tail_before(next + 1, workload, stream)?)
+        {
+            return Ok(next);
+        }
+        self.find_source(next + 1, workload, stream, scan.bound)
+    }
+
+    /// Visits the records of the first of `sources`, and reads ahead in the others. Returns false if
+    /// `visit` or a partial result ended the scan.
     fn scan_source(
         &self,
-        index: usize,
-        workload: u32,
-        stream: Stream,
-        bound: Bound,
-        expected_count: u32,
+        sources: Range<usize>,
+        mut scan: Scan,
         visit: &mut Visitor<'_>,
     ) -> Result<bool, StorageError> {
-        let is_base = self.segments.get(index).is_some_and(|segment| segment.stage == Stage::Base);
-        let first_key = if is_base { self.find_first_visible_key(workload, stream)? } else { 0 };
-        let mut visit_kept = |record: &Record<'_>| record.id.key < first_key || visit(record);
-        let visit: &mut Visitor<'_> = &mut visit_kept;
-        match self.segments.get(index) {
-            // The outputs of a base segment, and its inputs before its snapshot, are those of faults.
-            Some(base) if base.stage == Stage::Base && stream == Stream::Outputs => Ok(true),
-            Some(base) if base.stage == Stage::Base && stream == Stream::Inputs => {
-                let (mut reader, mut start) = (SegmentReader::new(base, self.access), 0);
+        let Scan { workload, stream, bound, .. } = scan;
+        let Some(segment) = self.segments.get(sources.start) else {
+            let memtable = self.memtables[sources.start - self.segments.len()];
+            return Ok(memtable.scan_workload(workload, stream, bound, visit));
+        };
+        let (mut reader, mut first_key) = (SegmentReader::new(segment, self.access), 0);
+        // The outputs of a base segment, and its inputs before its snapshot, are those of faults.
+        if segment.stage == Stage::Base {
+            first_key = self.find_first_visible_key(workload, stream)?;
+            if stream == Stream::Outputs {
+                return Ok(true);
+            } else if stream == Stream::Inputs {
+                let (stream, bound) = (Stream::Snapshots, Bound::Key(0));
                 reader.scan_workload(
-                    workload,
-                    Stream::Snapshots,
-                    Bound::Key(0),
-                    1,
+                    Scan { workload, stream, bound, expected_count: 1 },
                     &mut |first| {
-                        start = first.id.key;
+                        first_key = first_key.max(first.id.key);
                         false
                     },
                 )?;
-                let visit = &mut |record: &Record<'_>| record.id.key < start || visit(record);
-                reader.scan_workload(workload, stream, bound, expected_count, visit)
             }
-            Some(segment) => SegmentReader::new(segment, self.access).scan_workload(
-                workload,
-                stream,
-                bound,
-                expected_count,
-                visit,
-            ),
-            None => {
-                let memtable = self.memtables[index - self.segments.len()];
-                Ok(memtable.scan_workload(workload, stream, bound, visit))
+        }
+        loop {
+            let end = reader.scan_workload(scan, &mut |record| {
+                scan.bound = Bound::Key(record.id.key.saturating_add(1));
+                scan.expected_count = scan.expected_count.saturating_sub(1);
+                record.id.key < first_key || visit(record)
+            })?;
+            if end != ScanEnd::MissingBlock || !self.request_blocks(sources.clone(), scan)? {
+                return Ok(end == ScanEnd::Exhausted);
             }
+        }
+    }
+
+    /// Requests the archived blocks that `scan` is expected to need from `sources`, in the first of
+    /// which it has stopped. Returns false if the result ends there instead.
+    fn request_blocks(&self, sources: Range<usize>, mut scan: Scan) -> Result<bool, StorageError> {
+        let Access::Query(query) = self.access else {
+            unreachable!("only a query with ranges stops at a missing block");
+        };
+        let Some(mut round) = query.start_round() else { return Ok(false) };
+        let (Scan { workload, stream, .. }, mut index) = (scan, sources.start);
+        while index < sources.end.min(self.segments.len())
+            && self.segments[index].is_archived()
+            && round.add_scan(&self.segments[index], scan)?
+        {
+            let start_key = match scan.bound {
+                Bound::Key(key) => key,
+                Bound::Order(_) => self.read_tail_before(index, workload, stream)?.key_end,
+            };
+            let key_end = self.read_tail_before(index + 1, workload, stream)?.key_end;
+            match u64::from(scan.expected_count).saturating_sub(key_end.saturating_sub(start_key)) {
+                0 => break,
+                remaining_count => scan.expected_count = remaining_count as u32,
+            }
+            index = self.advance_scan(index, &mut scan)?;
+        }
+        round.send_requests().map(|()| true)
+    }
+
+    fn allow_partial_result(&self) {
+        if let Access::Query(query) = self.access {
+            query.allow_partial_result();
         }
     }
 

@@ -10,7 +10,7 @@ use tailfold_protocol::{
     AppId, Error, GroupId, MonotonicTime, NodeId, RequestId,
     message::{Message, Request, Response},
     metadata::{Change, MetadataRequest},
-    shard::{Append, ShardRequest, WorkloadQuery, WorkloadRef},
+    shard::{Append, ShardRequest, ShardResponse, WorkloadQuery, WorkloadRef},
     time::select_earliest,
     wait::BatchWait,
 };
@@ -19,7 +19,7 @@ use super::{
     compute_backoff,
     context::{Context, Owner, build_request},
     is_transient,
-    router::{Destination, ROUTE_RETRY_INTERVAL},
+    router::{ATTEMPT_TIMEOUT, Destination, ROUTE_RETRY_INTERVAL},
 };
 
 /// Applies to the waiting reads of each application, and to all other requests together.
@@ -59,6 +59,7 @@ struct PendingRequest {
     callback: ResponseCallback,
     submitted_at: MonotonicTime,
     deadline: MonotonicTime,
+    timeout: Duration,
     /// How long the node may hold the request by design.
     wait: Duration,
     /// Set while a transmission is unanswered.
@@ -130,6 +131,12 @@ impl PendingRequest {
                 (self.retry_time + duration, self.deadline + duration);
             self.upload = Some((context.now, queued_bytes));
         }
+    }
+
+    /// The time for which a read waits for an archive that answers counts toward no timeout.
+    fn extend_timeouts(&mut self, now: MonotonicTime) {
+        self.retry_time = self.retry_time.max(now + ATTEMPT_TIMEOUT);
+        self.deadline = self.deadline.max(now + self.timeout);
     }
 
     fn find_append(&self) -> Option<&Append> {
@@ -225,6 +232,7 @@ impl Requests {
             callback,
             submitted_at: now,
             deadline: now + timeout + wait,
+            timeout,
             wait,
             destination: None,
             retry_time: now,
@@ -244,6 +252,13 @@ impl Requests {
         id: RequestId,
         result: Result<Response, Error>,
     ) {
+        if matches!(result, Ok(Response::Shard(ShardResponse::InProgress))) {
+            return self
+                .sent
+                .get_mut(&id)
+                .into_iter()
+                .for_each(|sent| sent.extend_timeouts(context.now));
+        }
         let Some(mut request) = self.sent.remove(&id) else { return };
         // A Kafka producer's part can overtake its predecessor when both are resent.
         let is_reordered = matches!(result, Err(Error::SequenceGap { .. }));

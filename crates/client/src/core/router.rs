@@ -21,7 +21,7 @@ use tailfold_protocol::{
 /// How often a request without a destination looks for one.
 pub(super) const ROUTE_RETRY_INTERVAL: Duration = Duration::from_millis(100);
 /// After this long without a response or an announcement, a request goes to another replica.
-const ATTEMPT_TIMEOUT: Duration = Duration::from_secs(3);
+pub(super) const ATTEMPT_TIMEOUT: Duration = Duration::from_secs(3);
 /// A node that was not announced as the leader should refuse at once. Its timeout is this multiple of
 /// its connection's handshake, and at least [`ROUTE_RETRY_INTERVAL`].
 const UNANNOUNCED_TIMEOUT_FACTOR: u32 = 4;

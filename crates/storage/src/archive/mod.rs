@@ -35,21 +35,20 @@ pub use self::{
 pub(crate) use self::{identity::ArchiveIdentity, receipts::ObjectVerifier, sources::SearchOrder};
 use crate::{
     StorageError,
-    file::{
-        BlockHandle, Directory, FileKind, FileVerifier, FileWriter, PIECE_SIZE_BYTES, ReadWindow,
-    },
+    file::{BlockHandle, FileKind, FileVerifier, FileWriter},
     job_pacing::JobPacing,
     manifest::{ExpiredObject, Manifest},
     record::{Bound, Stream, Tails, get_tail},
     record_sources::RecordSources,
     segment::{
-        Access, ArchivedObject, Segment, SegmentReader, Selection, SnapshotReferences, Stage,
-        StubMap, list_tail_blocks, read_all_tails,
+        Access, ArchivedObject, QueryRanges, Segment, SegmentReader, Selection, SnapshotReferences,
+        Stage, StubMap, list_tail_blocks, read_all_tails,
     },
 };
 
 /// The size of one request for a large object.
 pub const OBJECT_PIECE_BYTES: u64 = 8 << 20;
+const STUB_BLOCKS_PER_READ: usize = 16;
 
 /// Returns the new content of an object, given its current content unless it is missing.
 pub type ObjectUpdate<'a> = dyn FnMut(Option<Bytes>) -> io::Result<Bytes> + 'a;
@@ -178,59 +177,6 @@ fn skip_missing<T>(result: io::Result<T>) -> io::Result<Option<T>> {
     }
 }
 
-/// Returns the verified stored bytes of a block that only the archive holds.
-pub(crate) fn read_archived_block<'a>(
-    segment: &Segment,
-    access: Access,
-    window: &'a mut ReadWindow,
-    handle: &BlockHandle,
-    readahead_end: u64,
-) -> Result<&'a [u8], StorageError> {
-    let object = segment.get_object_name();
-    if access == Access::LocalQuery {
-        return Err(StorageError::ArchiveUnavailable {
-            object,
-            reason: "not requested".to_owned(),
-        });
-    }
-    let Directory { storage, group, .. } = &**segment.file.get_directory();
-    let Some(archive) = &storage.archive else {
-        return Err(StorageError::new_unavailable(
-            &object,
-            "this node's configuration has no archive",
-        ));
-    };
-    let range = handle.offset..handle.get_end();
-    let fetched_range =
-        range.start..readahead_end.min(range.start + PIECE_SIZE_BYTES).max(range.end);
-    let stored = window.get_or_read(range, fetched_range.clone(), |buffer, _| {
-        let result = match segment.is_inherited() {
-            true => storage.read_inherited_range(
-                *group,
-                &object,
-                fetched_range,
-                SearchOrder::OwnArchiveFirst,
-            ),
-            false => archive.read_range(&object, fetched_range),
-        };
-        match result {
-            Ok(bytes) if bytes.len() == buffer.len() => buffer.copy_from_slice(&bytes),
-            Ok(_) => return Err(StorageError::new_unavailable(&object, "the object is truncated")),
-            // A peer trimmed the segment long ago, and its base segment replaces this trim.
-            Err(error) if error.kind() == io::ErrorKind::NotFound && access == Access::Bulk => {
-                storage.verify_archive()?;
-                return Err(segment.file.report_missing_object(&object));
-            }
-            Err(error) => return Err(StorageError::new_unavailable(&object, error)),
-        }
-        Ok(())
-    })?;
-    handle
-        .verify_checksum(stored)
-        .map_err(|reason| StorageError::new_unavailable(&object, reason))?;
-    Ok(stored)
-}
-
 /// Uploads `manifest.segments[index]` unless the archive holds it, and returns its replacement.
 pub(crate) fn archive_segment(
     archive: &dyn Archive,
@@ -267,9 +213,10 @@ pub(crate) fn archive_segment(
     let (stub, stub_map) =
         FileWriter::write_file(file.get_directory(), FileKind::Stub, |writer| {
             let mut map = StubMap::new();
-            for handle in &handles {
-                let copy = writer.copy_block(handle, reader.read_stored_block(handle, 0)?)?;
-                map.push((handle.offset, copy.offset));
+            for batch in handles.chunks(STUB_BLOCKS_PER_READ) {
+                for (handle, stored) in batch.iter().zip(reader.read_stored_blocks(batch)?) {
+                    map.push((handle.offset, writer.copy_block(handle, &stored)?.offset));
+                }
             }
             writer.write_value(&map)
         })?;
@@ -300,6 +247,7 @@ fn list_local_blocks(
     }
     handles.extend(list_tail_blocks(reader)?);
     handles.push(reader.segment.root);
+    handles.sort_unstable_by_key(|handle| handle.offset);
     Ok(handles)
 }
 
@@ -309,7 +257,7 @@ fn select_latest_snapshots(
     previous_tails: &[Tails],
     tails: &[Tails],
 ) -> Result<Selection, StorageError> {
-    let (segments, access) = (&manifest.segments, Access::Query);
+    let segments = &manifest.segments;
     let (latest_tails, mut snapshots) = (read_all_tails(segments)?, Vec::new());
     for workload in 0..tails.len() as u32 {
         if previous_tails.get(workload as usize) != tails.get(workload as usize)
@@ -317,6 +265,8 @@ fn select_latest_snapshots(
             && let Some(offset) = tail.key_end.checked_sub(1)
         {
             let flushed_tails = latest_tails[workload as usize];
+            let ranges = QueryRanges::default();
+            let access = Access::Query(&ranges);
             let history = RecordSources { segments, memtables: &[], flushed_tails, access };
             let (bound, decode) = (Bound::Key(offset), SnapshotReferences::decode);
             let snapshot = history.find_record(workload, Stream::Snapshots, bound, decode)?;

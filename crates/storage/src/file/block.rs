@@ -28,6 +28,12 @@ pub(crate) struct BlockHandle {
 }
 
 impl BlockHandle {
+    /// Returns the handle of `stored` at offset 0.
+    pub(super) fn describe(stored: &[u8], raw_bytes: usize) -> Self {
+        let (stored_bytes, raw_bytes) = (stored.len() as u32, raw_bytes as u32);
+        Self { offset: 0, stored_bytes, raw_bytes, checksum: xxh3_64(stored) }
+    }
+
     pub fn get_end(&self) -> u64 {
         self.offset.saturating_add(self.stored_bytes.into())
     }
@@ -49,6 +55,13 @@ pub(super) fn compress_block<'a>(raw: &'a [u8], level: i32, scratch: &'a mut Vec
     scratch.reserve(zstd::zstd_safe::compress_bound(raw.len()));
     let result = COMPRESSOR.with_borrow_mut(|context| context.compress(scratch, raw, level));
     if result.is_ok_and(|size_bytes| size_bytes < raw.len()) { scratch } else { raw }
+}
+
+/// Returns the handle and the stored bytes of a block in memory. `level` selects its compression.
+pub(crate) fn encode_block(raw: &[u8], level: Option<i32>) -> (BlockHandle, Vec<u8>) {
+    let mut scratch = Vec::new();
+    let stored = level.map_or(raw, |level| compress_block(raw, level, &mut scratch)).to_vec();
+    (BlockHandle::describe(&stored, raw.len()), stored)
 }
 
 /// Verifies and decompresses the stored bytes of a block.

@@ -20,9 +20,9 @@ use std::{
     },
 };
 
-pub(crate) use block::{BlockHandle, decode_block};
+pub(crate) use block::{BlockHandle, decode_block, encode_block};
 use parking_lot::{Mutex, RwLock};
-pub(crate) use reader::{FileReader, FileVerifier, PIECE_SIZE_BYTES, ReadWindow};
+pub(crate) use reader::{FileReader, FileVerifier, PIECE_SIZE_BYTES};
 use serde::{Deserialize, Serialize};
 pub(crate) use staging::{StagedState, Staging, is_staged_name};
 use tailfold_protocol::GroupId;

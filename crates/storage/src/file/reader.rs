@@ -20,16 +20,16 @@ use crate::{
 /// The unit of transfers and scrubbing, and the limit of readahead.
 pub(crate) const PIECE_SIZE_BYTES: u64 = 1 << 20;
 
-/// The most recently read range of a file or an object.
+/// The most recently read range of a file.
 #[derive(Default)]
-pub(crate) struct ReadWindow {
+struct ReadWindow {
     offset: u64,
     bytes: AlignedBuffer,
 }
 
 impl ReadWindow {
     /// Returns `range`. On a miss, `read` fills a buffer with `fetched_range`, which contains it.
-    pub fn get_or_read(
+    fn get_or_read(
         &mut self,
         range: Range<u64>,
         fetched_range: Range<u64>,

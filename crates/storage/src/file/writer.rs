@@ -6,7 +6,7 @@ use std::{path::PathBuf, sync::Arc};
 
 use serde::Serialize;
 use tailfold_protocol::codec::encode_value;
-use xxhash_rust::xxh3::{Xxh3, xxh3_64};
+use xxhash_rust::xxh3::Xxh3;
 
 use super::{
     BlockHandle, Directory, FileKind, STORE_FORMAT_VERSION, StoredFile, block::compress_block,
@@ -96,13 +96,17 @@ impl FileWriter {
         Ok(())
     }
 
+    pub fn get_size_bytes(&self) -> u64 {
+        self.written_bytes + self.buffer.len() as u64
+    }
+
     /// Writes `stored` unchanged as the block that `handle` describes in another file.
     pub fn copy_block(
         &mut self,
         handle: &BlockHandle,
         stored: &[u8],
     ) -> Result<BlockHandle, StorageError> {
-        let offset = self.written_bytes + self.buffer.len() as u64;
+        let offset = self.get_size_bytes();
         self.write_bytes(stored)?;
         Ok(BlockHandle { offset, ..*handle })
     }
@@ -142,13 +146,7 @@ impl FileWriter {
         stored: &[u8],
         raw_bytes: usize,
     ) -> Result<BlockHandle, StorageError> {
-        let handle = BlockHandle {
-            offset: 0,
-            stored_bytes: stored.len() as u32,
-            raw_bytes: raw_bytes as u32,
-            checksum: xxh3_64(stored),
-        };
-        self.copy_block(&handle, stored)
+        self.copy_block(&BlockHandle::describe(stored, raw_bytes), stored)
     }
 
     fn flush_buffer(&mut self) -> Result<(), StorageError> {

@@ -76,11 +76,19 @@ fn write_and_read_segment(
         let segments = std::slice::from_ref(&segment);
         let results = [
             create_reader(Access::Bulk)
-                .scan_workload(1, Stream::Outputs, Bound::Key(4), 2, &mut |_| true)
+                .scan_workload(
+                    Scan {
+                        workload: 1,
+                        stream: Stream::Outputs,
+                        bound: Bound::Key(4),
+                        expected_count: 2,
+                    },
+                    &mut |_| true,
+                )
                 .map(drop),
-            create_reader(Access::Query)
+            create_reader(Access::LocalQuery)
                 .scan_sequences(segment.extent.first_sequence, &mut |_| true),
-            read_tails(segments, Access::Query, 1).map(drop),
+            read_tails(segments, Access::LocalQuery, 1).map(drop),
             read_all_tails(segments).map(drop),
         ];
         results.into_iter().collect::<Result<(), _>>()?;

@@ -3,14 +3,12 @@
 //! A block of a single workload and a full output table are copied without recompression.
 
 use super::{
-    Access, BlockEntry, Extent, OpenFaults, Segment, SegmentReader, SegmentWriter, Selection,
-    Stage, Table,
+    BlockEntry, Extent, OpenFaults, Segment, SegmentWriter, Selection, Stage,
+    clustered_layout::{OUTPUT_TABLE_COUNT, write_keyed_blocks, write_output_blocks},
+    table_merger::{TableCursor, TableMerger, open_cursors},
     tails::{SegmentTails, read_all_tails, read_changed_tails},
 };
-use crate::{
-    StorageError,
-    record::{RecordCodec, Stream},
-};
+use crate::{StorageError, record::Stream};
 
 const KEYED_STREAMS: [Stream; 3] = [Stream::Inputs, Stream::Chunks, Stream::Snapshots];
 
@@ -42,28 +40,57 @@ pub(crate) fn merge_segments(
         all_tails = read_all_tails(history)?;
         SegmentTails::All(&all_tails)
     };
+    let is_clustered = stage == Stage::Final
+        && matches!(last.stage, Stage::Mergeable { is_clustered_when_final: true, .. });
     SegmentWriter::write_segment(directory, extent, stage, tails, |writer| {
+        let mut mergers = Vec::new();
         for stream in KEYED_STREAMS {
-            let tables = list_tables(segments, stream)?;
-            merge_tables(writer, stream, open_cursors(&tables)?, &selection)?;
+            let cursors = open_cursors(segments, stream)?;
+            mergers.push(TableMerger::new(writer.start_table(stream), cursors, &selection));
         }
-        let output_tables = list_tables(segments, Stream::Outputs)?;
-        let mut tables = output_tables.as_slice();
-        while let Some((_, first_table)) = tables.first() {
-            let mut size_bytes = first_table.raw_bytes;
-            let fitting_tables = tables[1..].iter().take_while(|(_, table)| {
-                size_bytes += table.raw_bytes;
-                size_bytes <= config.output_table_size_bytes
-            });
-            let (group, remainder) = tables.split_at(1 + fitting_tables.count());
-            match group {
-                [(segment, table)] => copy_table(writer, segment, table)?,
-                _ => merge_tables(writer, Stream::Outputs, open_cursors(group)?, &selection)?,
-            }
-            tables = remainder;
+        let cursors = open_cursors(segments, Stream::Outputs)?;
+        let output_bytes: u64 = cursors.iter().map(|cursor| cursor.table.raw_bytes).sum();
+        let min_table_bytes = if is_clustered { output_bytes / OUTPUT_TABLE_COUNT } else { 0 };
+        for group in group_tables(cursors, config.output_table_size_bytes.max(min_table_bytes)) {
+            let builder = writer.start_table(Stream::Outputs);
+            mergers.push(TableMerger::new_unfiltered(builder, group, &selection));
         }
-        Ok(())
+        if is_clustered {
+            let (keyed, outputs) = mergers.split_at_mut(KEYED_STREAMS.len());
+            // A workload's snapshots then precede its chunks and its inputs, which can be far larger.
+            keyed.reverse();
+            write_keyed_blocks(writer, keyed)?;
+            write_output_blocks(writer, outputs)?;
+        }
+        mergers.into_iter().try_for_each(|merger| write_table(writer, merger))
     })
+}
+
+/// Splits `cursors` into the longest groups that do not exceed `max_bytes`, or have one table.
+fn group_tables(cursors: Vec<TableCursor<'_>>, max_bytes: u64) -> Vec<Vec<TableCursor<'_>>> {
+    let (mut groups, mut size_bytes) = (Vec::<Vec<_>>::new(), 0);
+    for cursor in cursors {
+        size_bytes += cursor.table.raw_bytes;
+        match groups.last_mut().filter(|_| size_bytes <= max_bytes) {
+            Some(group) => group.push(cursor),
+            None => {
+                size_bytes = cursor.table.raw_bytes;
+                groups.push(vec![cursor]);
+            }
+        }
+    }
+    groups
+}
+
+/// Writes the remaining blocks of a table consecutively, and its index.
+fn write_table(
+    writer: &mut SegmentWriter<'_>,
+    mut merger: TableMerger<'_>,
+) -> Result<(), StorageError> {
+    while merger.peek_block()?.is_some() {
+        writer.write_finished_blocks(&mut merger.builder)?;
+    }
+    writer.finish_table(merger.builder)
 }
 
 /// Replaces `segments`, which start the history and end before the horizon, with a base segment.
@@ -93,7 +120,7 @@ pub(crate) fn compact_base(
     let (selections, base) = (select_kept_records(bases, faults)?, &bases[index]);
     let mut min_kept_bytes = 0;
     for stream in KEYED_STREAMS {
-        for cursor in open_cursors(&list_tables(std::slice::from_ref(base), stream)?)? {
+        for cursor in open_cursors(std::slice::from_ref(base), stream)? {
             let is_kept = |entry: &&BlockEntry| {
                 entry.has_single_workload()
                     && selections
@@ -101,7 +128,7 @@ pub(crate) fn compact_base(
                         .get_keys(entry.first.workload, stream)
                         .covers(entry.first.key, entry.last.key)
             };
-            let handles = cursor.entries.iter().filter(is_kept).map(|entry| entry.handle);
+            let handles = cursor.blocks.entries.iter().filter(is_kept).map(|entry| entry.handle);
             min_kept_bytes += handles.map(|handle| handle.get_end() - handle.offset).sum::<u64>();
         }
     }
@@ -134,146 +161,25 @@ fn write_base(
                 (Vec::new(), read_all_tails(&history[..start])?);
             for (index, segment) in history.iter().enumerate().skip(start) {
                 let tails = read_all_tails(&history[..=index])?;
-                for mut cursor in
-                    open_cursors(&list_tables(std::slice::from_ref(segment), stream)?)?
-                {
+                for mut cursor in open_cursors(std::slice::from_ref(segment), stream)? {
                     let is_needed = |entry: &_| {
                         selection.is_block_needed(stream, entry, &previous_tails, &tails)
                     };
-                    cursor.entries.retain(is_needed);
+                    cursor.blocks.entries.retain(is_needed);
                     cursors.push(cursor);
                 }
                 previous_tails = tails;
             }
-            merge_tables(writer, stream, cursors, selection)?;
+            write_table(writer, TableMerger::new(writer.start_table(stream), cursors, selection))?;
         }
         let mut cursors = Vec::new();
         for segment in history[start..].chunks(1).take_while(|_| !faults.is_empty()) {
-            for mut cursor in open_cursors(&list_tables(segment, Stream::Outputs)?)? {
-                cursor.entries.retain(|entry| faults.intersects_block(entry));
-                cursors.extend((!cursor.entries.is_empty()).then_some(cursor));
+            for mut cursor in open_cursors(segment, Stream::Outputs)? {
+                cursor.blocks.entries.retain(|entry| faults.intersects_block(entry));
+                cursors.extend((!cursor.blocks.entries.is_empty()).then_some(cursor));
             }
         }
-        merge_tables(writer, Stream::Outputs, cursors, output_selection)
+        let builder = writer.start_table(Stream::Outputs);
+        write_table(writer, TableMerger::new(builder, cursors, output_selection))
     })
-}
-
-fn list_tables(
-    segments: &[Segment],
-    stream: Stream,
-) -> Result<Vec<(&Segment, Table)>, StorageError> {
-    let mut tables = Vec::new();
-    for segment in segments {
-        let root = SegmentReader::new(segment, Access::Bulk).read_root()?;
-        tables.extend(root.list_tables(stream).map(|table| (segment, *table)));
-    }
-    Ok(tables)
-}
-
-fn copy_table(
-    writer: &mut SegmentWriter<'_>,
-    segment: &Segment,
-    table: &Table,
-) -> Result<(), StorageError> {
-    let mut reader = SegmentReader::new(segment, Access::Bulk);
-    for entry in reader.read_block_index(table)?.iter() {
-        writer.copy_block(
-            entry,
-            reader.read_stored_block(&entry.handle, table.block_index.offset)?,
-        )?;
-    }
-    writer.finish_table(table.stream)
-}
-
-/// `cursors` are in log order, so concatenating them for each workload sorts its records.
-fn merge_tables(
-    writer: &mut SegmentWriter<'_>,
-    stream: Stream,
-    mut cursors: Vec<TableCursor<'_>>,
-    selection: &Selection,
-) -> Result<(), StorageError> {
-    while let Some(workload) = cursors.iter().filter_map(TableCursor::peek_workload).min() {
-        for cursor in &mut cursors {
-            cursor.copy_workload(writer, workload, stream, selection)?;
-        }
-    }
-    writer.finish_table(stream)
-}
-
-fn open_cursors<'a>(tables: &[(&'a Segment, Table)]) -> Result<Vec<TableCursor<'a>>, StorageError> {
-    let open_cursor = |&(segment, table): &(&'a Segment, Table)| {
-        let mut reader = SegmentReader::new(segment, Access::Bulk);
-        Ok(TableCursor {
-            entries: reader.read_block_index(&table)?.iter().rev().copied().collect(),
-            reader,
-            readahead_end: table.block_index.offset,
-            block: Vec::new(),
-            block_position: 0,
-            codec: RecordCodec::default(),
-            block_workload: None,
-        })
-    };
-    tables.iter().map(open_cursor).collect()
-}
-
-struct TableCursor<'a> {
-    reader: SegmentReader<'a>,
-    readahead_end: u64,
-    /// The unread blocks, last first.
-    entries: Vec<BlockEntry>,
-    block: Vec<u8>,
-    block_position: usize,
-    codec: RecordCodec,
-    /// The workload of the record at `block_position`, if one remains.
-    block_workload: Option<u32>,
-}
-
-impl TableCursor<'_> {
-    fn peek_workload(&self) -> Option<u32> {
-        self.block_workload.or_else(|| Some(self.entries.last()?.first.workload))
-    }
-
-    fn copy_workload(
-        &mut self,
-        writer: &mut SegmentWriter<'_>,
-        workload: u32,
-        stream: Stream,
-        selection: &Selection,
-    ) -> Result<(), StorageError> {
-        let keys = selection.get_keys(workload, stream);
-        let min_copied_bytes =
-            self.reader.segment.file.get_directory().storage.config.block_size_bytes;
-        while self.peek_workload() == Some(workload) {
-            if self.block_workload.take().is_none() {
-                let entry = self.entries.pop().expect("peek_workload found a block");
-                if entry.has_single_workload()
-                    && entry.handle.raw_bytes as usize >= min_copied_bytes
-                    && keys.covers(entry.first.key, entry.last.key)
-                {
-                    writer.copy_block(
-                        &entry,
-                        self.reader.read_stored_block(&entry.handle, self.readahead_end)?,
-                    )?;
-                    continue;
-                }
-                self.block = self.reader.read_block(&entry.handle, self.readahead_end)?;
-                (self.block_position, self.codec) = (0, RecordCodec::default());
-            }
-            let mut remainder = &self.block[self.block_position..];
-            while !remainder.is_empty() {
-                let mut codec = self.codec;
-                let record =
-                    codec.decode_record(&mut remainder).map_err(self.reader.wrap_decode())?;
-                if record.id.workload != workload {
-                    self.block_workload = Some(record.id.workload);
-                    break;
-                }
-                (self.block_position, self.codec) = (self.block.len() - remainder.len(), codec);
-                if keys.keeps_any(record.id.key, record.id) {
-                    writer.append_record(&record)?;
-                }
-            }
-        }
-        Ok(())
-    }
 }

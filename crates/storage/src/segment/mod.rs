@@ -9,12 +9,21 @@
 //! tables of contiguous sequences, so that a subscription decodes one table at a time. The tail
 //! pages let a binary search over the segments find any offset or time without an index in memory.
 
+mod block_runs;
+mod block_stream;
+mod clustered_layout;
 mod indexed_block;
 mod merge;
 mod open_faults;
+mod query_ranges;
+mod range_cache;
 mod reader;
 mod retention;
+mod sorted_table;
+mod table_builder;
+mod table_merger;
 mod tails;
+mod workload_blocks;
 mod writer;
 
 use std::sync::Arc;
@@ -22,13 +31,16 @@ use std::sync::Arc;
 pub(crate) use merge::{compact_base, merge_segments, trim_segments};
 pub use open_faults::FaultDecoder;
 pub(crate) use open_faults::OpenFaults;
-pub(crate) use reader::{Access, SegmentReader};
+pub(crate) use query_ranges::QueryRanges;
+pub(crate) use range_cache::RangeCache;
+pub(crate) use reader::{Access, ScanEnd, SegmentReader};
 pub(crate) use retention::{Selection, SnapshotReferences};
 use serde::{Deserialize, Serialize};
 use tailfold_protocol::{LogIndex, Timestamp};
 pub(crate) use tails::{
     SegmentTails, apply_tail_changes, list_tail_blocks, read_all_tails, read_tails,
 };
+pub(crate) use workload_blocks::Scan;
 pub(crate) use writer::{SegmentWriter, write_memtable};
 
 use crate::{
@@ -69,6 +81,9 @@ pub(crate) enum Stage {
     Mergeable {
         level: u8,
         window_end: Timestamp,
+        /// Whether the final merge writes the layout of [`clustered_layout`].
+        #[serde(default, with = "tailfold_protocol::version::since_v5")]
+        is_clustered_when_final: bool,
     },
     Final,
     Archived(ArchivedObject),
@@ -145,7 +160,7 @@ pub(crate) struct Table {
     pub stream: Stream,
     pub record_count: u64,
     pub raw_bytes: u64,
-    /// A `Vec<BlockEntry>`, which directly follows the table's last data block.
+    /// A `Vec<BlockEntry>`.
     pub block_index: BlockHandle,
 }
 
@@ -160,6 +175,11 @@ pub(crate) struct BlockEntry {
 impl BlockEntry {
     pub fn has_single_workload(&self) -> bool {
         self.first.workload == self.last.workload
+    }
+
+    /// Returns the two records that the index names.
+    pub fn list_ids(&self) -> impl Iterator<Item = &RecordId> {
+        [&self.first, &self.last].into_iter()
     }
 }
 

@@ -7,7 +7,7 @@ use tailfold_protocol::{codec::DecodeError, fault::FaultRange, records::OutputBo
 use super::{Access, BlockEntry, Segment, SegmentReader};
 use crate::{
     StorageError,
-    record::{RecordCodec, RecordId, Stream},
+    record::{Record, RecordId, Stream},
     record_sources::decode_output,
     workloads::WorkloadRun,
 };
@@ -55,34 +55,22 @@ impl OpenFaults {
             let mut reader = SegmentReader::new(segment, Access::Bulk);
             for table in reader.read_root()?.list_tables(Stream::Outputs) {
                 let entries = reader.read_block_index(table)?;
-                for entry in entries.iter().filter(|entry| self.intersects_block(entry)) {
-                    let block = reader.read_block(&entry.handle, 0)?;
-                    self.collect_rejections(&block, &mut rejections)
-                        .map_err(reader.wrap_decode())?;
-                }
+                let entries = entries.iter().filter(|entry| self.intersects_block(entry));
+                reader.scan_blocks(entries.copied(), |record| {
+                    rejections.extend(self.is_open_rejection(record)?.then_some(record.id));
+                    Ok(())
+                })?;
             }
         }
         rejections.sort_by_key(|id| id.workload);
         Ok(rejections)
     }
 
-    fn collect_rejections(
-        &self,
-        mut block: &[u8],
-        rejections: &mut Vec<RecordId>,
-    ) -> Result<(), DecodeError> {
-        let mut codec = RecordCodec::default();
-        while !block.is_empty() {
-            let record = codec.decode_record(&mut block)?;
-            let Some(ranges) = self.0.get(&record.id.workload) else { continue };
-            let output = decode_output(&record)?;
-            if matches!(output.body, OutputBody::Rejected { .. })
-                && FaultRange::contains_offset(ranges, output.input_offset)
-            {
-                rejections.push(record.id);
-            }
-        }
-        Ok(())
+    fn is_open_rejection(&self, record: &Record<'_>) -> Result<bool, DecodeError> {
+        let Some(ranges) = self.0.get(&record.id.workload) else { return Ok(false) };
+        let output = decode_output(record)?;
+        Ok(matches!(output.body, OutputBody::Rejected { .. })
+            && FaultRange::contains_offset(ranges, output.input_offset))
     }
 
     pub(super) fn is_empty(&self) -> bool {

@@ -1,56 +1,74 @@
 //! Reads a segment from its file, or from its stub and the archive.
 
-use std::{mem::size_of_val, ops::Range, sync::Arc};
+use std::{mem::size_of_val, sync::Arc};
 
+use bytes::Bytes;
 use serde::de::DeserializeOwned;
 use tailfold_protocol::codec::{DecodeError, decode_value};
 
-use super::{BlockEntry, Root, Segment, Stage, StubMap, Table, indexed_block::IndexedBlock};
+use super::{
+    BlockEntry, QueryRanges, Root, Scan, Segment, Stage, StubMap, Table,
+    block_runs::{count_run_blocks, get_run_range, split_runs},
+    block_stream::BlockStream,
+    indexed_block::IndexedBlock,
+    range_cache::request_runs,
+    sorted_table::SortedTable,
+    workload_blocks::WorkloadBlocks,
+};
 use crate::{
     Storage, StorageError,
-    archive::read_archived_block,
-    file::{BlockHandle, FileReader, ReadWindow, decode_block},
+    file::{BlockHandle, FileReader, PIECE_SIZE_BYTES, decode_block},
     fs::WriteMode,
-    record::{Bound, Record, RecordCodec, RecordId, Stream, Visitor},
+    record::{Record, RecordCodec, Stream, Visitor},
 };
 
 /// Distinguishes cache keys of a sorted output table from those of its block index.
 const SORTED_TABLE_KEY_FLAG: u64 = 1 << 63;
-/// Bounds the allocation for a table whose `raw_bytes` is wrong.
-const MAX_RESERVED_TABLE_BYTES: u64 = 64 << 20;
+/// The stored bytes of a table that are requested together.
+const TABLE_BATCH_BYTES: u64 = 8 * PIECE_SIZE_BYTES;
 
-#[derive(Clone, Copy, PartialEq, Eq)]
-pub(crate) enum Access {
-    /// Fails with `ArchiveUnavailable` on a block that only the archive holds.
+#[derive(Clone, Copy)]
+pub(crate) enum Access<'a> {
+    /// Fails with `ArchiveUnavailable` instead of waiting for the archive.
     LocalQuery,
-    Query,
-    /// One pass, which bypasses the page cache and the block cache.
+    Query(&'a QueryRanges),
+    /// One pass, which bypasses the page cache and the node's caches.
     Bulk,
+}
+
+impl Access<'_> {
+    pub fn is_bulk(self) -> bool {
+        matches!(self, Self::Bulk)
+    }
+}
+
+/// Why the scan of a segment ended.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum ScanEnd {
+    /// The visitor returned false.
+    Stopped,
+    Exhausted,
+    /// The next block is archived, and no round of [`Access::Query`] has requested it.
+    MissingBlock,
 }
 
 pub(crate) struct SegmentReader<'a> {
     pub segment: &'a Segment,
     storage: &'a Storage,
-    access: Access,
+    access: Access<'a>,
     file: FileReader<'a>,
-    archive_window: ReadWindow,
-}
-
-/// An output table in sequence order.
-struct SortedTable {
-    payloads: Vec<u8>,
-    records: Vec<(RecordId, Range<u32>)>,
+    stub_map: Option<Arc<StubMap>>,
 }
 
 impl<'a> SegmentReader<'a> {
-    pub fn new(segment: &'a Segment, access: Access) -> Self {
-        let mode = if access == Access::Bulk { WriteMode::Direct } else { WriteMode::Buffered };
+    pub fn new(segment: &'a Segment, access: Access<'a>) -> Self {
+        let mode = if access.is_bulk() { WriteMode::Direct } else { WriteMode::Buffered };
         Self {
             segment,
             storage: &segment.file.get_directory().storage,
             access,
             file: FileReader::new(&segment.file, mode),
-            archive_window: ReadWindow::default(),
+            stub_map: None,
         }
     }
 
@@ -73,50 +91,55 @@ impl<'a> SegmentReader<'a> {
         self.read_value(handle, |items: &Vec<T>| size_of_val(&**items))
     }
 
-    /// Visits one workload's records from `bound`. Returns false if `visit` ended the scan.
-    /// Reads ahead by about `expected_count` records.
+    /// Visits the records of `scan` in order.
     pub fn scan_workload(
         &mut self,
-        workload: u32,
-        stream: Stream,
-        bound: Bound,
-        expected_count: u32,
+        scan: Scan,
         visit: &mut Visitor<'_>,
-    ) -> Result<bool, StorageError> {
-        let is_before_start = |id: &RecordId| {
-            id.workload < workload || (id.workload == workload && !bound.includes(id))
-        };
-        for table in self.read_root()?.list_tables(stream) {
-            let entries = self.read_block_index(table)?;
-            let entries = &entries[entries.partition_point(|entry| is_before_start(&entry.last))..];
-            let entries =
-                &entries[..entries.partition_point(|entry| entry.first.workload <= workload)];
-            let readahead_end = compute_readahead_end(entries, expected_count);
-            for entry in entries {
-                let block = self.read_data_block(entry, readahead_end)?;
-                let (mut remainder, mut codec) = block.seek_workload(workload);
-                while !remainder.is_empty() && codec.previous.workload <= workload {
-                    let record = codec.decode_record(&mut remainder).map_err(self.wrap_decode())?;
-                    if record.id.workload == workload
-                        && bound.includes(&record.id)
-                        && !visit(&record)
-                    {
-                        return Ok(false);
-                    }
+    ) -> Result<ScanEnd, StorageError> {
+        let Scan { workload, bound, .. } = scan;
+        let blocks = WorkloadBlocks::find(self, scan)?;
+        let (expected, mut run_end_index) = (blocks.list_expected_entries().0, 0);
+        let mut readahead_end = 0;
+        for (index, entry) in blocks.list_entries().enumerate() {
+            if index == run_end_index && index < expected.len() {
+                run_end_index +=
+                    count_run_blocks(expected[index..].iter().map(|next| &next.handle));
+                readahead_end = expected[run_end_index - 1].handle.get_end();
+            }
+            let Some(block) = self.read_data_block(entry, readahead_end)? else {
+                return Ok(ScanEnd::MissingBlock);
+            };
+            let (mut remainder, mut codec) = block.seek_workload(workload);
+            while !remainder.is_empty() && codec.previous.workload <= workload {
+                let record = codec.decode_record(&mut remainder).map_err(self.wrap_decode())?;
+                if record.id.workload == workload && bound.includes(&record.id) && !visit(&record) {
+                    return Ok(ScanEnd::Stopped);
                 }
             }
         }
-        Ok(true)
+        Ok(ScanEnd::Exhausted)
     }
 
     /// Visits every record of a table in stored order.
     pub fn scan_table(
         &mut self,
         table: &Table,
+        visit: impl FnMut(&Record<'_>) -> Result<(), DecodeError>,
+    ) -> Result<(), StorageError> {
+        let entries = self.read_block_index(table)?;
+        self.scan_blocks(entries.iter().copied(), visit)
+    }
+
+    /// Visits every record of the blocks of `entries`.
+    pub(super) fn scan_blocks(
+        &mut self,
+        entries: impl IntoIterator<Item = BlockEntry>,
         mut visit: impl FnMut(&Record<'_>) -> Result<(), DecodeError>,
     ) -> Result<(), StorageError> {
-        for entry in self.read_block_index(table)?.iter() {
-            let block = self.read_block(&entry.handle, table.block_index.offset)?;
+        let mut blocks = BlockStream::new(entries, TABLE_BATCH_BYTES);
+        while let Some((entry, stored)) = blocks.read_block(self)? {
+            let block = self.decompress_block(&entry.handle, &stored)?;
             let (mut remainder, mut codec) = (block.as_slice(), RecordCodec::default());
             while !remainder.is_empty() {
                 let result = codec.decode_record(&mut remainder).and_then(|record| visit(&record));
@@ -138,15 +161,10 @@ impl<'a> SegmentReader<'a> {
             if sequence < sequence_end {
                 let key =
                     (self.segment.get_hash(), table.block_index.offset | SORTED_TABLE_KEY_FLAG);
-                let sorted = self
-                    .storage
-                    .cache
-                    .get_or_load(key, || self.sort_table(table, first_sequence))?;
-                let records = &sorted.records[(sequence - first_sequence) as usize..];
-                records.iter().zip(sequence..).all(|((id, range), sequence)| {
-                    let payload = &sorted.payloads[range.start as usize..range.end as usize];
-                    visit(&Record { id: *id, sequence, payload })
-                });
+                let cache = &self.storage.cache;
+                let sorted =
+                    cache.get_or_load(key, || SortedTable::read(self, table, first_sequence))?;
+                sorted.scan_records(sequence, visit);
                 return Ok(());
             }
             first_sequence = sequence_end;
@@ -154,26 +172,59 @@ impl<'a> SegmentReader<'a> {
         Err(self.segment.file.report_damage(format!("output sequence {sequence} is missing")))
     }
 
-    /// Returns a block's verified stored bytes.
-    pub fn read_stored_block(
+    /// Returns the verified stored bytes of each of `handles`, which should be in file order. The runs
+    /// that an object holds are requested concurrently.
+    pub fn read_stored_blocks(
         &mut self,
-        handle: &BlockHandle,
-        readahead_end: u64,
-    ) -> Result<&[u8], StorageError> {
-        let file = &self.segment.file;
-        let stored = self.fetch_block(handle, readahead_end)?;
-        handle.verify_checksum(stored).map_err(|reason| file.report_damage(reason))?;
-        Ok(stored)
+        handles: &[BlockHandle],
+    ) -> Result<Vec<Bytes>, StorageError> {
+        let (segment, access) = (self.segment, self.access);
+        let mut blocks = Vec::with_capacity(handles.len());
+        if !segment.is_archived() && !segment.file.is_remote() {
+            for run in split_runs(handles) {
+                for handle in run {
+                    blocks.push(self.read_local_block(
+                        handle,
+                        handle.offset,
+                        get_run_range(run).end,
+                    )?);
+                }
+            }
+            return Ok(blocks);
+        }
+        let mut remote = Vec::new();
+        for handle in handles {
+            blocks.push(match self.find_local_offset(handle)?.filter(|_| segment.is_archived()) {
+                Some(offset) => self.read_local_block(handle, offset, 0)?,
+                None => {
+                    remote.push((blocks.len(), *handle));
+                    Bytes::new()
+                }
+            });
+        }
+        if !remote.is_empty() && segment.is_archived() && matches!(access, Access::LocalQuery) {
+            return Err(self.create_local_query_error());
+        }
+        let (indexes, handles): (Vec<_>, Vec<_>) = remote.into_iter().unzip();
+        let request_run =
+            |run: &[_]| vec![self.storage.ranges.request_run(segment, run); run.len()];
+        let is_cancelled = || matches!(access, Access::Query(query) if query.is_cancelled());
+        let ranges = request_runs(split_runs(&handles), request_run, is_cancelled)?;
+        // If some runs were not started, an earlier one has failed.
+        for ((index, handle), range) in
+            indexes.into_iter().zip(&handles).zip(ranges.iter().flatten())
+        {
+            blocks[index] = range.read_block(segment, access, handle)?;
+        }
+        Ok(blocks)
     }
 
-    pub fn read_block(
-        &mut self,
+    pub(super) fn decompress_block(
+        &self,
         handle: &BlockHandle,
-        readahead_end: u64,
+        stored: &[u8],
     ) -> Result<Vec<u8>, StorageError> {
-        let file = &self.segment.file;
-        let stored = self.fetch_block(handle, readahead_end)?;
-        decode_block(handle, stored).map_err(|reason| file.report_damage(reason))
+        decode_block(handle, stored).map_err(|reason| self.segment.file.report_damage(reason))
     }
 
     /// Returns a converter for `map_err`.
@@ -182,49 +233,49 @@ impl<'a> SegmentReader<'a> {
         move |error| segment.file.report_damage(error)
     }
 
-    fn sort_table(
+    /// Returns the blocks among `entries` that only the archive holds.
+    pub(super) fn list_archived_blocks<'b>(
         &mut self,
-        table: &Table,
-        first_sequence: u64,
-    ) -> Result<(SortedTable, usize), StorageError> {
-        let capacity_bytes = table.raw_bytes.min(MAX_RESERVED_TABLE_BYTES);
-        let (mut payloads, mut stored) = (Vec::with_capacity(capacity_bytes as usize), Vec::new());
-        self.scan_table(table, |record| {
-            let start = payloads.len() as u32;
-            payloads.extend_from_slice(record.payload);
-            stored.push((record.sequence, (record.id, start..payloads.len() as u32)));
-            Ok(())
-        })?;
-        let (expected, actual) = (table.record_count, stored.len());
-        if expected != actual as u64 {
-            let reason = format!("output table: expected_count={expected}, actual_count={actual}");
-            return Err(self.segment.file.report_damage(reason));
+        entries: impl IntoIterator<Item = &'b BlockEntry>,
+    ) -> Result<Vec<BlockHandle>, StorageError> {
+        let mut handles = Vec::new();
+        for BlockEntry { handle, .. } in entries {
+            handles.extend(self.find_local_offset(handle)?.is_none().then_some(handle));
         }
-        let (mut records, mut is_placed) = (vec![Default::default(); actual], vec![false; actual]);
-        for (sequence, record) in stored {
-            let index = sequence.wrapping_sub(first_sequence) as usize;
-            if is_placed.get(index) != Some(&false) {
-                let reason = format!("output sequence {sequence} is repeated or outside its table");
-                return Err(self.segment.file.report_damage(reason));
-            }
-            (records[index], is_placed[index]) = (record, true);
-        }
-        let size_bytes = payloads.capacity() + size_of_val(&*records);
-        Ok((SortedTable { payloads, records }, size_bytes))
+        Ok(handles)
     }
 
     /// Indexes and caches a block of several workloads, because a takeover or a wake-up reads it
-    /// for each of them.
+    /// for each of them. Returns `None` for [`ScanEnd::MissingBlock`].
     fn read_data_block(
         &mut self,
         entry: &BlockEntry,
         readahead_end: u64,
-    ) -> Result<Arc<IndexedBlock>, StorageError> {
-        let (cache, segment) = (&self.storage.cache, self.segment);
-        let mut read_block =
-            || self.read_block(&entry.handle, readahead_end).map(IndexedBlock::new);
+    ) -> Result<Option<Arc<IndexedBlock>>, StorageError> {
+        let (cache, segment, handle) = (&self.storage.cache, self.segment, &entry.handle);
+        let key = (segment.get_hash(), handle.offset);
+        let mut archived = None;
+        if self.find_local_offset(handle)?.is_none() && !self.access.is_bulk() {
+            if let Some(block) = cache.get(key) {
+                return Ok(Some(block));
+            }
+            let range = match self.access {
+                Access::Query(query) => query.find_range(segment, handle),
+                _ => None,
+            };
+            let range = range.or_else(|| self.storage.ranges.find_complete_range(segment, handle));
+            archived = match (range, self.access) {
+                (Some(range), _) => Some(range.read_block(segment, self.access, handle)?),
+                (None, Access::Query(_)) => return Ok(None),
+                (None, _) => return Err(self.create_local_query_error()),
+            };
+        }
+        let read_block = || match archived {
+            Some(stored) => self.decompress_block(handle, &stored).map(IndexedBlock::new),
+            None => self.read_block(handle, readahead_end).map(IndexedBlock::new),
+        };
         if entry.has_single_workload() {
-            return read_block().map(Arc::new);
+            return read_block().map(|block| Some(Arc::new(block)));
         }
         let load = || {
             let block = read_block()?.build_index();
@@ -232,13 +283,7 @@ impl<'a> SegmentReader<'a> {
             let size_bytes = block.get_size_bytes();
             Ok((block, size_bytes))
         };
-        let key = (segment.get_hash(), entry.handle.offset);
-        // A local query must not wait for another one's request to the archive.
-        if segment.is_archived() {
-            cache.get_or_load(key, load)
-        } else {
-            cache.load_once(key, load)
-        }
+        cache.load_once(key, load).map(Some)
     }
 
     /// `measure` returns the size of the decoded value in bytes.
@@ -251,7 +296,7 @@ impl<'a> SegmentReader<'a> {
         let access = self.access;
         let key = (self.segment.get_hash(), handle.offset);
         // The tail pages are consecutive and precede the root.
-        let readahead_end = if access == Access::Bulk { self.segment.root.offset } else { 0 };
+        let readahead_end = if access.is_bulk() { self.segment.root.offset } else { 0 };
         let load = || {
             let value = decode_value(&self.read_block(handle, readahead_end)?)
                 .map_err(self.wrap_decode())?;
@@ -264,50 +309,56 @@ impl<'a> SegmentReader<'a> {
         }
     }
 
-    /// Returns a block's stored bytes, unverified.
-    fn fetch_block(
+    fn read_block(
         &mut self,
         handle: &BlockHandle,
         readahead_end: u64,
-    ) -> Result<&[u8], StorageError> {
-        let range = handle.offset..handle.get_end();
-        let Stage::Archived(object) = self.segment.stage else {
-            return self.file.read_range(range, readahead_end);
-        };
-        let map = self.storage.cache.get_or_load(
-            (self.segment.file.hash, object.stub_map.offset),
-            || {
-                let map: StubMap = self.file.read_value(&object.stub_map)?;
-                let size_bytes = size_of_val(&*map);
-                Ok((map, size_bytes))
-            },
-        )?;
-        if let Ok(index) = map.binary_search_by_key(&handle.offset, |(offset, _)| *offset) {
-            let stub_offset = map[index].1;
-            return self
-                .file
-                .read_range(stub_offset..stub_offset + u64::from(handle.stored_bytes), 0);
+    ) -> Result<Vec<u8>, StorageError> {
+        match self.find_local_offset(handle)? {
+            Some(offset) if self.segment.is_archived() => {
+                let handle = BlockHandle { offset, ..*handle };
+                self.file.read_block(&handle, 0)
+            }
+            Some(_) => self.file.read_block(handle, readahead_end),
+            None => {
+                let stored = self.read_stored_blocks(&[*handle])?;
+                self.decompress_block(handle, &stored[0])
+            }
         }
-        read_archived_block(
-            self.segment,
-            self.access,
-            &mut self.archive_window,
-            handle,
-            readahead_end,
-        )
     }
-}
 
-/// Returns the end of the blocks that hold `record_count` records from the last of `entries[0]`.
-fn compute_readahead_end(entries: &[BlockEntry], record_count: u32) -> u64 {
-    let mut remaining_count = record_count.saturating_sub(1);
-    let mut end = 0;
-    for entry in entries.iter().skip(1) {
-        if remaining_count == 0 {
-            break;
-        }
-        remaining_count = remaining_count.saturating_sub(entry.record_count);
-        end = entry.handle.get_end();
+    /// Returns the verified stored bytes of the block that the segment's file has at `offset`.
+    fn read_local_block(
+        &mut self,
+        handle: &BlockHandle,
+        offset: u64,
+        readahead_end: u64,
+    ) -> Result<Bytes, StorageError> {
+        let range = offset..BlockHandle { offset, ..*handle }.get_end();
+        let stored = self.file.read_range(range, readahead_end)?;
+        handle.verify_checksum(stored).map_err(|reason| self.segment.file.report_damage(reason))?;
+        Ok(Bytes::copy_from_slice(stored))
     }
-    end
+
+    /// Returns a block's offset in the segment's file, unless only the archive holds it.
+    fn find_local_offset(&mut self, handle: &BlockHandle) -> Result<Option<u64>, StorageError> {
+        let Stage::Archived(object) = self.segment.stage else { return Ok(Some(handle.offset)) };
+        let load = || {
+            let map: StubMap = self.file.read_value(&object.stub_map)?;
+            let size_bytes = size_of_val(&*map);
+            Ok((map, size_bytes))
+        };
+        let key = (self.segment.file.hash, object.stub_map.offset);
+        let map = match &mut self.stub_map {
+            Some(map) => map,
+            empty => empty.insert(self.storage.cache.get_or_load(key, load)?),
+        };
+        let index = map.binary_search_by_key(&handle.offset, |(offset, _)| *offset).ok();
+        Ok(index.map(|index| map[index].1))
+    }
+
+    fn create_local_query_error(&self) -> StorageError {
+        let object = self.segment.get_object_name();
+        StorageError::ArchiveUnavailable { object, reason: "not requested".to_owned() }
+    }
 }

@@ -63,7 +63,7 @@ pub(crate) fn list_tail_blocks(
 /// Returns one workload's tails at the end of `segments`, which start the history.
 pub(crate) fn read_tails(
     segments: &[Segment],
-    access: Access,
+    access: Access<'_>,
     workload: u32,
 ) -> Result<Tails, StorageError> {
     for segment in segments.iter().rev() {

@@ -2,25 +2,21 @@
 
 use std::sync::Arc;
 
-use super::{BlockEntry, Extent, Root, Segment, SegmentTails, Stage, Table};
+use super::{
+    BlockEntry, Extent, Root, Segment, SegmentTails, Stage, Table, table_builder::TableBuilder,
+};
 use crate::{
-    StorageError,
+    StorageError, StoreConfig,
     file::{Directory, FileKind, FileWriter},
     memtable::Memtable,
-    record::{Record, RecordCodec, RecordId, Stream},
+    record::{RecordId, Stream},
 };
 
-/// Receives each table's records in order of workload and key.
+/// Places the blocks of a segment's tables in its file.
 pub(crate) struct SegmentWriter<'a> {
     file: &'a mut FileWriter,
-    block_size_bytes: usize,
+    config: &'a StoreConfig,
     root: Root,
-    /// The finished blocks of the current table.
-    entries: Vec<BlockEntry>,
-    block: Vec<u8>,
-    block_first: RecordId,
-    block_record_count: u32,
-    codec: RecordCodec,
 }
 
 impl SegmentWriter<'_> {
@@ -34,16 +30,8 @@ impl SegmentWriter<'_> {
     ) -> Result<Segment, StorageError> {
         let (file, (root, raw_bytes, changed_tails)) =
             FileWriter::write_file(directory, FileKind::Segment, |file| {
-                let mut writer = SegmentWriter {
-                    file,
-                    block_size_bytes: directory.storage.config.block_size_bytes,
-                    root: Root::default(),
-                    entries: Vec::new(),
-                    block: Vec::new(),
-                    block_first: RecordId::default(),
-                    block_record_count: 0,
-                    codec: RecordCodec::default(),
-                };
+                let config = &directory.storage.config;
+                let mut writer = SegmentWriter { file, config, root: Root::default() };
                 write_tables(&mut writer)?;
                 let mut root = writer.root;
                 let changed_tails = tails.write_pages(file, &mut root)?;
@@ -53,28 +41,42 @@ impl SegmentWriter<'_> {
         Ok(Segment { file, root, raw_bytes, extent, stage, changed_tails })
     }
 
-    #[inline]
-    pub fn append_record(&mut self, record: &Record<'_>) -> Result<(), StorageError> {
-        if self.block_record_count == 0 {
-            self.block_first = record.id;
-        }
-        self.block_record_count += 1;
-        self.codec.encode_record(record, &mut self.block);
-        if self.block.len() >= self.block_size_bytes { self.finish_block() } else { Ok(()) }
+    pub(super) fn start_table(&self, stream: Stream) -> TableBuilder {
+        TableBuilder::new(stream, self.config)
     }
 
-    /// Appends a block of another segment without decompressing it.
-    pub fn copy_block(&mut self, entry: &BlockEntry, stored: &[u8]) -> Result<(), StorageError> {
-        self.finish_block()?;
-        let handle = self.file.copy_block(&entry.handle, stored)?;
-        self.entries.push(BlockEntry { handle, ..*entry });
+    pub(super) fn get_size_bytes(&self) -> u64 {
+        self.file.get_size_bytes()
+    }
+
+    /// Writes the first finished block of `table`, if it has one.
+    pub(super) fn write_next_block(
+        &mut self,
+        table: &mut TableBuilder,
+    ) -> Result<(), StorageError> {
+        if let Some((entry, stored)) = table.finished.pop_front() {
+            let handle = self.file.copy_block(&entry.handle, &stored)?;
+            table.written.push(BlockEntry { handle, ..entry });
+        }
         Ok(())
     }
 
-    /// Ends the current table. An empty table is omitted.
-    pub fn finish_table(&mut self, stream: Stream) -> Result<(), StorageError> {
-        self.finish_block()?;
-        let entries = std::mem::take(&mut self.entries);
+    #[inline]
+    pub(super) fn write_finished_blocks(
+        &mut self,
+        table: &mut TableBuilder,
+    ) -> Result<(), StorageError> {
+        while !table.finished.is_empty() {
+            self.write_next_block(table)?;
+        }
+        Ok(())
+    }
+
+    /// Writes the remaining blocks of `table` and its index. An empty table is omitted.
+    pub(super) fn finish_table(&mut self, mut table: TableBuilder) -> Result<(), StorageError> {
+        table.finish_block();
+        self.write_finished_blocks(&mut table)?;
+        let (stream, entries) = (table.stream, table.written);
         for [previous, next] in entries.array_windows() {
             let get_position = |id: RecordId| (id.workload, id.key);
             assert!(
@@ -94,19 +96,6 @@ impl SegmentWriter<'_> {
         }
         Ok(())
     }
-
-    fn finish_block(&mut self) -> Result<(), StorageError> {
-        if self.block_record_count > 0 {
-            self.entries.push(BlockEntry {
-                first: self.block_first,
-                last: std::mem::take(&mut self.codec).previous,
-                record_count: std::mem::take(&mut self.block_record_count),
-                handle: self.file.write_block(&self.block)?,
-            });
-            self.block.clear();
-        }
-        Ok(())
-    }
 }
 
 /// Writes the tables of a sealed memtable.
@@ -120,8 +109,12 @@ pub(crate) fn write_memtable(
         let size_bytes =
             if stream == Stream::Outputs { output_table_size_bytes as usize } else { usize::MAX };
         for range in buffer.split_records(size_bytes) {
-            buffer.sort_records(range).try_for_each(|record| writer.append_record(&record))?;
-            writer.finish_table(stream)?;
+            let mut table = writer.start_table(stream);
+            buffer.sort_records(range).try_for_each(|record| {
+                table.append_record(&record);
+                writer.write_finished_blocks(&mut table)
+            })?;
+            writer.finish_table(table)?;
         }
     }
     Ok(())

@@ -15,7 +15,7 @@ use crate::{
     manifest::Manifest,
     record::{Bound, Stream, Tails},
     record_sources::{RecordSources, compute_order_after},
-    segment::Access,
+    segment::{Access, QueryRanges},
 };
 
 /// Limits on the inputs that the lane copies from the active memtable for a read from disk.
@@ -177,7 +177,8 @@ impl GroupStore {
 }
 
 impl ReadPlan {
-    /// Makes the read fail with `Cancelled` if `guard` is dropped before the read starts.
+    /// Makes the read fail with `Cancelled` if `guard` is dropped before the read starts, or
+    /// before one of its requests to the archive.
     pub fn with_guard(mut self, guard: Weak<()>) -> Self {
         if let Plan::Deferred(read) = &mut self.0 {
             read.guard = Some(guard);
@@ -193,7 +194,7 @@ impl ReadPlan {
     pub fn execute(self) -> Result<ReadResult, StorageError> {
         match self.0 {
             Plan::Complete(result) => result,
-            Plan::Deferred(read) => read.execute(Access::Query),
+            Plan::Deferred(read) => read.execute_with_archive(),
             Plan::NodeBlob(read) => read.execute(),
         }
     }
@@ -221,7 +222,7 @@ impl ReadPlan {
             Plan::NodeBlob(read) => complete(read.execute()),
             Plan::Deferred(read) => match read.execute(Access::LocalQuery) {
                 Err(StorageError::ArchiveUnavailable { .. }) => {
-                    let job = move || complete(read.execute(Access::Query));
+                    let job = move || complete(read.execute_with_archive());
                     archive_executor.spawn(JobClass::Archive, Box::new(job));
                 }
                 result => complete(result),
@@ -232,7 +233,11 @@ impl ReadPlan {
 }
 
 impl DeferredRead {
-    fn execute(&self, access: Access) -> Result<ReadResult, StorageError> {
+    fn execute_with_archive(&self) -> Result<ReadResult, StorageError> {
+        self.execute(Access::Query(&QueryRanges::new(self.guard.clone())))
+    }
+
+    fn execute(&self, access: Access<'_>) -> Result<ReadResult, StorageError> {
         if self.guard.as_ref().is_some_and(|guard| guard.strong_count() == 0) {
             return Err(StorageError::Cancelled);
         }
@@ -250,6 +255,9 @@ impl DeferredRead {
             access,
         };
         let mut result = history.execute_query(self.query, MAX_READ_BYTES)?;
+        if matches!(access, Access::Query(ranges) if ranges.is_partial()) {
+            return Ok(result);
+        }
         match (&mut result, &self.suffix) {
             // A batch below the size limit ends at the last sealed record whenever a suffix exists.
             (ReadResult::Inputs(batch), Some(ReadResult::Inputs(suffix)))

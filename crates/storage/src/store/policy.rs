@@ -62,7 +62,7 @@ pub(super) fn select_flushed_stage(
     }
     let mask = compute_segment_window_micros(storage, times) - 1;
     let window_end = Timestamp((times.shard_time.0 | mask).saturating_add(1));
-    Stage::Mergeable { level: 0, window_end }
+    Stage::Mergeable { level: 0, window_end, is_clustered_when_final: version >= FormatVersion::V5 }
 }
 
 /// Returns the size from which a merge that starts with `segment` is final. It grows with the
@@ -123,10 +123,10 @@ pub(super) fn select_merge(
             if let Some((range, size_bytes)) = find_full_prefix(run.clone(), config.merge_fan_in) {
                 let first = &segments[range.start];
                 let stage = match first.stage {
-                    Stage::Mergeable { level, .. }
+                    Stage::Mergeable { level, is_clustered_when_final, .. }
                         if size_bytes < compute_final_size(first, config) =>
                     {
-                        Stage::Mergeable { level: level + 1, window_end }
+                        Stage::Mergeable { level: level + 1, window_end, is_clustered_when_final }
                     }
                     _ => Stage::Final,
                 };

@@ -1,6 +1,7 @@
 //! Model-based tests of the group store. Each failure is reproducible from its seed.
 
 mod archive;
+mod archive_reads;
 mod check;
 mod faults;
 mod full_disk;
@@ -101,7 +102,7 @@ fn matches_model_across_crashes_and_transfers() {
     let seed_count =
         std::env::var("TAILFOLD_STORE_SEEDS").map_or(30, |count| count.parse().unwrap());
     for seed in 0..seed_count {
-        for version in [FormatVersion::V2, FormatVersion::V3] {
+        for version in [FormatVersion::V2, FormatVersion::V3, FormatVersion::V5] {
             println!("seed={seed}, version={version:?}");
             run_random_schedule(seed, version);
         }

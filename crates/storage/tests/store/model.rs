@@ -300,24 +300,22 @@ impl Model {
             return;
         }
         workload.usable_chunks.retain(|_| self.random.random_ratio(3, 4));
-        let position = create_position(
-            self.random.random_range(previous_offset..workload.processed_count) + 1,
-        );
-        let manifest = SnapshotManifest {
-            position,
-            running_deployment: DeploymentId(1),
-            state_digest: Digest(self.random.random()),
-            chunk_hashes: Vec::new(),
-        };
+        let offset = self.random.random_range(previous_offset..workload.processed_count) + 1;
+        let mut snapshot = create_snapshot(offset, workload.usable_chunks.clone());
+        snapshot.manifest.state_digest = Digest(self.random.random());
         operations.push(Operation::Snapshot(index, workload.snapshots.len()));
-        let chunk_offsets = workload.usable_chunks.clone();
-        workload.snapshots.push(SnapshotRecord {
-            manifest,
-            chunk_offsets,
-            size_bytes: 0,
-            committed_at: self.time,
-        });
+        workload.snapshots.push(SnapshotRecord { committed_at: self.time, ..snapshot });
     }
+}
+
+pub fn create_snapshot(offset: u64, chunk_offsets: Vec<ChunkOffset>) -> SnapshotRecord {
+    let manifest = SnapshotManifest {
+        position: create_position(offset),
+        running_deployment: DeploymentId(1),
+        state_digest: Digest::default(),
+        chunk_hashes: Vec::new(),
+    };
+    SnapshotRecord { manifest, chunk_offsets, size_bytes: 0, committed_at: START_TIME }
 }
 
 fn create_position(offset: u64) -> Position {
