@@ -116,7 +116,6 @@ impl History {
         let archive = Arc::<ObservedArchive>::default();
         let config = StoreConfig {
             merge_fan_in: SEALS_PER_SEGMENT as usize,
-            final_segment_size_bytes: config.final_segment_size_bytes.min(1 << 20),
             archive_after: Duration::from_secs(10),
             scrub_interval: Duration::from_secs(1 << 20),
             ..config
@@ -141,6 +140,7 @@ impl History {
         while (history.replica.list_files("stub").len() as u64) < segment_count {
             history.replica.run_until_idle();
         }
+        assert_eq!(history.replica.list_files("stub").len() as u64, segment_count);
         history.clear_caches();
         history
     }
