@@ -146,7 +146,7 @@ def summarize_answer(name: str, answer: bytes) -> object:
             file.write(answer)
             file.flush()
             return subprocess.check_output([arguments.binary, "verify", "--json", "--file", file.name])
-    return sorted(re.sub(rb'"cursor":"[^"]*"', b"", answer).splitlines())
+    return sorted(line for line in answer.splitlines() if not line.startswith(b'{"cursor"'))
 
 
 def archive_segments(cluster: Cluster, proxy: DelayingProxy, stub_count: int) -> None:

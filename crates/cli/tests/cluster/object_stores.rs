@@ -25,7 +25,7 @@ use crate::support::{BINARY, acquire_cluster_permit, wait_until};
 const ROLES_PATH: &str = "/latest/meta-data/iam/security-credentials/";
 
 #[derive(Default)]
-struct Mock {
+pub struct Mock {
     objects: BTreeMap<String, Bytes>,
     issued_key_count: usize,
     /// The credential of each signed request: the key id, the date and the region.
@@ -36,9 +36,11 @@ struct Mock {
     outage_duration: Option<Duration>,
     outage_end: Option<Instant>,
     /// Whether a missing object gets 404, as with `s3:ListBucket`.
-    reports_missing_objects: bool,
+    pub reports_missing_objects: bool,
     /// The number of further requests that get 403, by path.
     refusal_counts: BTreeMap<String, u32>,
+    /// Added to each request for a segment.
+    pub segment_delay: Duration,
 }
 
 fn compute_entity_tag(content: &[u8]) -> String {
@@ -74,6 +76,10 @@ async fn serve_request(
     headers: HeaderMap,
     body: Bytes,
 ) -> Response {
+    if uri.path().ends_with(".segment") {
+        let delay = mock.lock().unwrap().segment_delay;
+        tokio::time::sleep(delay).await;
+    }
     let mut mock = mock.lock().unwrap();
     match uri.path() {
         "/latest/api/token" | ROLES_PATH => return "name".into_response(),
@@ -121,7 +127,7 @@ async fn serve_request(
 }
 
 /// Returns the mock and its endpoint.
-async fn start_mock() -> Result<(Arc<Mutex<Mock>>, String)> {
+pub async fn start_mock() -> Result<(Arc<Mutex<Mock>>, String)> {
     let mock = Arc::<Mutex<Mock>>::default();
     let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await?;
     let endpoint = format!("http://{}", listener.local_addr()?);

@@ -18,13 +18,13 @@ use tailfold_protocol::{
     AppId, Digest, InputOffset, OutputOffset, Role, Timestamp,
     archive::ArchiveConfig,
     records::{AppendRecord, OutputBody},
-    shard::WorkloadQuery,
+    shard::{ShardResponse, WorkloadQuery},
 };
 use tailfold_runtime::{Runtime, RuntimeConfig};
 use tempfile::TempDir;
 use tokio::task::{JoinSet, block_in_place};
 
-use crate::support::{BINARY, acquire_cluster_permit, is_trimmed, run_json_command, wait_until};
+use crate::{object_stores::start_mock, support::{BINARY, acquire_cluster_permit, is_trimmed, run_json_command, wait_until}};
 
 const GUEST: Guest = Guest::Ledger;
 
@@ -47,8 +47,18 @@ struct Fixture {
 
 impl Fixture {
     async fn start(horizon: Duration, archive: Option<ArchiveConfig>) -> Result<Self> {
+        Self::start_with_environment(horizon, archive, &[]).await
+    }
+
+    async fn start_with_environment(
+        horizon: Duration,
+        archive: Option<ArchiveConfig>,
+        environment: &[(&str, &str)],
+    ) -> Result<Self> {
         let directory = tempfile::tempdir()?;
         let mut options = LocalOptions { agent_count: 2, ..LocalOptions::new(BINARY) };
+        options.environment =
+            environment.iter().map(|(name, value)| (name.into(), value.into())).collect();
         (options.settings.shard_count, options.settings.lane_count) = (2, 1);
         (options.settings.retention.audit_horizon, options.settings.archive) = (horizon, archive);
         let mut cluster = LocalCluster::open(&directory.path().join("cluster"), options)?;
@@ -321,6 +331,40 @@ async fn continues_with_takeovers_while_archive_reads_hang() -> Result<()> {
     for read in reads {
         let error = read.await.expect_err("the object is unreadable").to_string();
         assert!(error.contains("the archive is unavailable"), "{error}");
+    }
+    Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn reads_outlast_their_timeout_while_a_slow_archive_answers() -> Result<()> {
+    let _permit = acquire_cluster_permit().await;
+    let (mock, endpoint) = start_mock().await?;
+    mock.lock().unwrap().reports_missing_objects = true;
+    let archive = create_archive_config("s3://bucket/prefix".into(), Some(endpoint));
+    let environment =
+        [("AWS_ACCESS_KEY_ID", "key"), ("AWS_SECRET_ACCESS_KEY", "s"), ("NO_PROXY", "127.0.0.1")];
+    let mut fixture =
+        Fixture::start_with_environment(Duration::from_secs(86_400), archive, &environment).await?;
+    fixture.archive_history("merchant").await?;
+    fixture.cluster.kill_nodes();
+    for node in fixture.cluster.list_nodes(Role::Log) {
+        (fixture.cluster)
+            .update_config(node, |config| config.set_tuning("store", "cache_size_bytes", 0))?;
+    }
+    block_in_place(|| {
+        fixture.cluster.start_nodes().and_then(|()| fixture.cluster.wait_until_ready())
+    })?;
+    fixture.client.describe_workload(fixture.app, "merchant").await?;
+
+    // A shard runs 16 of these reads at once, so the last ones wait for at least 8 s.
+    mock.lock().unwrap().segment_delay = Duration::from_millis(400);
+    let client = fixture.client.with_timeout(Duration::from_secs(5));
+    let query = WorkloadQuery::Inputs { from: InputOffset(0), limit: 1 };
+    let start_read = |_| client.read_workload(fixture.app, "merchant", query.clone());
+    for read in Vec::from_iter((0..20 * 16).map(start_read)) {
+        let ShardResponse::Inputs(inputs) = read.await? else { panic!("{query:?}") };
+        let data = inputs.iter().next().context("the batch is empty")??.data;
+        assert_eq!(data, generate_record("merchant".len() as u64, 0));
     }
     Ok(())
 }
