@@ -24,7 +24,10 @@ use tailfold_runtime::{Runtime, RuntimeConfig};
 use tempfile::TempDir;
 use tokio::task::{JoinSet, block_in_place};
 
-use crate::{object_stores::start_mock, support::{BINARY, acquire_cluster_permit, is_trimmed, run_json_command, wait_until}};
+use crate::{
+    object_stores::start_mock,
+    support::{BINARY, acquire_cluster_permit, is_trimmed, run_json_command, wait_until},
+};
 
 const GUEST: Guest = Guest::Ledger;
 

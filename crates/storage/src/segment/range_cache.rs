@@ -4,7 +4,8 @@
 //!
 //! - A reader holds each range that it waits for or uses, so no eviction affects its progress.
 //! - A range that no reader holds when its turn comes is not requested.
-//! - A failed range is not shared with later readers.
+//! - A failed range is not shared with later readers. After a failure, no reader waits for another's
+//!   request until one has succeeded, because the archive's client then fails all but one at once.
 
 use std::{
     collections::{BTreeMap, VecDeque},
@@ -101,13 +102,23 @@ struct CacheState {
     /// Oldest first.
     retained: VecDeque<Arc<ObjectRange>>,
     retained_bytes: u64,
+    has_last_request_failed: bool,
 }
 
 impl CacheState {
-    fn find_range(&self, hash: u128, handle: &BlockHandle) -> Option<Arc<ObjectRange>> {
+    /// With `may_wait`, the range can still be in flight.
+    fn find_range(
+        &self,
+        hash: u128,
+        handle: &BlockHandle,
+        may_wait: bool,
+    ) -> Option<Arc<ObjectRange>> {
         let starts = (hash, handle.offset.saturating_sub(MAX_RUN_BYTES))..=(hash, handle.offset);
         let mut ranges = self.ranges.range(starts).rev().filter_map(|(_, range)| range.upgrade());
-        ranges.find(|range| handle.get_end() <= range.end)
+        let may_wait = may_wait && !self.has_last_request_failed;
+        ranges.find(|range| {
+            handle.get_end() <= range.end && range.content.get().map_or(may_wait, Result::is_ok)
+        })
     }
 
     fn remove_range(&mut self, key: RangeKey, range: &Weak<ObjectRange>) {
@@ -145,8 +156,7 @@ impl RangeCache {
         segment: &Segment,
         handle: &BlockHandle,
     ) -> Option<Arc<ObjectRange>> {
-        let range = self.state.lock().find_range(segment.get_hash(), handle);
-        range.filter(|range| matches!(range.content.get(), Some(Ok(_))))
+        self.state.lock().find_range(segment.get_hash(), handle, false)
     }
 
     /// Returns the range of each block of `run`, and requests those that no known range contains.
@@ -157,7 +167,7 @@ impl RangeCache {
     ) -> Vec<Arc<ObjectRange>> {
         let mut state = self.state.lock();
         let found: Vec<_> =
-            run.iter().map(|handle| state.find_range(segment.get_hash(), handle)).collect();
+            run.iter().map(|handle| state.find_range(segment.get_hash(), handle, true)).collect();
         let is_missing = Option::is_none;
         let Some((first, last)) =
             found.iter().position(is_missing).zip(found.iter().rposition(is_missing))
@@ -191,6 +201,7 @@ impl RangeCache {
                 return cache.remove_range(key, &weak_range);
             };
             let content = read_object_range(&segment, key.1..range.end);
+            cache.state.lock().has_last_request_failed = content.is_err();
             match content {
                 Ok(_) if is_shared => cache.retain_range(range.clone()),
                 _ => cache.remove_range(key, &weak_range),
