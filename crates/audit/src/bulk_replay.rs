@@ -13,6 +13,9 @@ use crate::{AuditError, Auditor, admission::Admission, source::WorkloadSource};
 
 const MIN_CONCURRENT_WORKLOADS: usize = 8;
 const MAX_CONCURRENT_WORKLOADS: usize = 512;
+/// Twice the queries that a shard runs at once. Further workloads would only wait there, and their
+/// archived ranges would leave the log node's cache between two reads of one replay.
+const MAX_CONCURRENT_WORKLOADS_PER_SHARD: usize = 32;
 
 /// What the replay of one workload starts from.
 pub struct ListedWorkload {
@@ -74,7 +77,9 @@ impl<S: Stream<Item = Result<WorkloadInfo, Error>> + Unpin, T: Send + 'static> B
             .reservation
             .count_fitting_reservations()
             .clamp(MIN_CONCURRENT_WORKLOADS, MAX_CONCURRENT_WORKLOADS);
-        self.task_limit = max_limit.min(self.task_limit + 1);
+        let shard_limit =
+            self.client.get_cluster_map().shards.len() * MAX_CONCURRENT_WORKLOADS_PER_SHARD;
+        self.task_limit = max_limit.min(shard_limit).min(self.task_limit + 1);
         result.map(Some)
     }
 }

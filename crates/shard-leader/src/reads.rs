@@ -18,7 +18,7 @@ use tailfold_protocol::{
 };
 use tailfold_service::{Context, Requester, Session};
 use tailfold_shard_state::ShardState;
-use tailfold_storage::{GroupStore, Query, ReadResult, Storage};
+use tailfold_storage::{GroupStore, Query, ReadGuard, ReadResult, Storage};
 
 use crate::{answers::check_queued_read, tenant_reader::TenantReader};
 
@@ -79,7 +79,7 @@ pub struct Reads {
     ready: VecDeque<PendingRead>,
     queued_queries: FairQueue<(PendingRead, Query)>,
     /// Dropping a value cancels its query.
-    running_queries: BTreeMap<Requester, Arc<()>>,
+    running_queries: BTreeMap<Requester, Arc<ReadGuard>>,
     reader: TenantReader<Requester>,
     progress: ProgressReporter,
     /// By application and by whether agents sent the reads. Each pending read holds a reference.

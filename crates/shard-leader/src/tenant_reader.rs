@@ -8,11 +8,11 @@ use std::{
 use tailfold_flow_control::{Tenant, WorkClass};
 use tailfold_protocol::{Error, machine::JobClass};
 use tailfold_service::{Context, StoreReader};
-use tailfold_storage::{GroupStore, Query, ReadResult};
+use tailfold_storage::{GroupStore, Query, ReadGuard, ReadResult};
 
 /// A [`StoreReader`] that counts each tenant's queries, and whose queries can be cancelled.
 pub struct TenantReader<T> {
-    reader: StoreReader<(Tenant, Weak<()>, T)>,
+    reader: StoreReader<(Tenant, Weak<ReadGuard>, T)>,
     running_counts: BTreeMap<Tenant, usize>,
 }
 
@@ -29,7 +29,7 @@ impl<T: Send + 'static> TenantReader<T> {
         context: &Context<'_>,
         store: &GroupStore,
         query: Query,
-        (tenant, guard): (Tenant, &Arc<()>),
+        (tenant, guard): (Tenant, &Arc<ReadGuard>),
         tag: T,
     ) {
         *self.running_counts.entry(tenant).or_default() += 1;

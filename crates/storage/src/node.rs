@@ -18,6 +18,8 @@ use crate::{
 const MAX_ARCHIVE_JOB_COUNT: u64 = 2;
 /// With an archive, this part of `cache_size_bytes` holds its recently read ranges.
 const RANGE_CACHE_DIVISOR: u64 = 4;
+/// For the output tables that subscriptions hold. Those beyond it rely on the cache.
+const MAX_HELD_TABLE_BYTES: u64 = 128 << 20;
 
 /// Cheap to clone.
 #[derive(Clone)]
@@ -36,6 +38,7 @@ pub struct Storage {
     pub(crate) cache: Arc<Cache>,
     pub(crate) ranges: Arc<RangeCache>,
     pub(crate) memtable_pools: Arc<MemtablePools>,
+    pub(crate) held_table_quota: Arc<Quota>,
     pub(crate) key_filter_quota: Arc<Quota>,
     pub(crate) archive_job_quota: Arc<Quota>,
     pub(crate) bulk_budget: Arc<BulkBudget>,
@@ -57,6 +60,7 @@ impl Storage {
             cache: Arc::new(Cache::new(config.cache_size_bytes)),
             ranges: Arc::new(RangeCache::new(config.cache_size_bytes / RANGE_CACHE_DIVISOR)),
             memtable_pools: Arc::new(MemtablePools::new(config.seal_size_bytes)),
+            held_table_quota: Quota::new(MAX_HELD_TABLE_BYTES),
             key_filter_quota: Quota::new(config.key_filter_size_bytes),
             archive_job_quota: Quota::new(MAX_ARCHIVE_JOB_COUNT),
             bulk_budget: Arc::default(),
@@ -69,6 +73,7 @@ impl Storage {
     pub fn get_cached_bytes(&self) -> u64 {
         self.cache.get_size_bytes()
             + self.ranges.get_size_bytes()
+            + (MAX_HELD_TABLE_BYTES - self.held_table_quota.get_available())
             + self.config.key_filter_size_bytes
             - self.key_filter_quota.get_available()
     }

@@ -1,6 +1,6 @@
 //! Executes queries over consecutive segments and memtables.
 
-use std::{cell::Cell, ops::Range};
+use std::{cell::Cell, ops::Range, sync::Weak};
 
 use bytes::Bytes;
 use tailfold_protocol::{
@@ -16,7 +16,9 @@ use crate::{
     SequencedOutputBatch, StorageError,
     memtable::Memtable,
     record::{Bound, DELTA_MARK, Record, Stream, Tail, Tails, Visitor},
-    segment::{Access, Scan, ScanEnd, Segment, SegmentReader, Stage, count_bases, read_tails},
+    segment::{
+        Access, ReadGuard, Scan, ScanEnd, Segment, SegmentReader, Stage, count_bases, read_tails,
+    },
 };
 
 /// The number of small deltas in one result, for the read-ahead.
@@ -42,6 +44,7 @@ impl RecordSources<'_> {
         &self,
         query: Query,
         max_bytes: usize,
+        guard: &Weak<ReadGuard>,
     ) -> Result<ReadResult, StorageError> {
         match query {
             Query::Inputs { workload, from, limit } => {
@@ -123,7 +126,7 @@ impl RecordSources<'_> {
             Query::Deltas { workload, after, through } => {
                 self.read_deltas(workload, (after, through), max_bytes)
             }
-            Query::OutputsBySequence { from, limit } => self.read_sequences(from.0, limit),
+            Query::OutputsBySequence { from, limit } => self.read_sequences(from.0, limit, guard),
             Query::FirstUnexpired { workload, from, expiry } => {
                 self.find_first_unexpired(workload.0, from, expiry).map(ReadResult::UnexpiredOffset)
             }
@@ -275,7 +278,12 @@ impl RecordSources<'_> {
         Ok(ReadResult::Outputs(batch))
     }
 
-    fn read_sequences(&self, from: u64, limit: u32) -> Result<ReadResult, StorageError> {
+    fn read_sequences(
+        &self,
+        from: u64,
+        limit: u32,
+        guard: &Weak<ReadGuard>,
+    ) -> Result<ReadResult, StorageError> {
         let (mut batch, mut result) = (SequencedOutputBatch::default(), Ok(()));
         let end = from.saturating_add(limit.into());
         let mut visit = |record: &Record<'_>| {
@@ -297,7 +305,7 @@ impl RecordSources<'_> {
                     first: segment.extent.first_sequence,
                 });
             }
-            SegmentReader::new(segment, self.access).scan_sequences(from, &mut visit)?;
+            SegmentReader::new(segment, self.access).scan_sequences(from, guard, &mut visit)?;
         } else {
             self.memtables.iter().all(|memtable| {
                 let range = memtable.get_output_range();

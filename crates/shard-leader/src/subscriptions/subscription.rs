@@ -11,7 +11,7 @@ use tailfold_protocol::{
 };
 use tailfold_service::{Context, Requester, Session};
 use tailfold_shard_state::{ShardState, Workload};
-use tailfold_storage::SequencedOutputBatch;
+use tailfold_storage::{ReadGuard, SequencedOutputBatch};
 
 use super::{CURSOR_INTERVAL, feeds::FeedId};
 
@@ -31,7 +31,7 @@ pub(super) struct Subscription {
     /// The number of stored outputs, of any application, that is expected to fill a batch.
     pub read_limit: u32,
     /// Dropping it cancels the running read.
-    pub read_guard: Arc<()>,
+    pub read_guard: Arc<ReadGuard>,
 }
 
 impl Subscription {

@@ -86,8 +86,11 @@ fn write_and_read_segment(
                     &mut |_| true,
                 )
                 .map(drop),
-            create_reader(Access::LocalQuery)
-                .scan_sequences(segment.extent.first_sequence, &mut |_| true),
+            create_reader(Access::LocalQuery).scan_sequences(
+                segment.extent.first_sequence,
+                &Default::default(),
+                &mut |_| true,
+            ),
             read_tails(segments, Access::LocalQuery, 1).map(drop),
             read_all_tails(segments).map(drop),
         ];

@@ -10,7 +10,7 @@ use std::{
 };
 
 use super::{
-    Access, Scan, Segment, SegmentReader,
+    Access, ReadGuard, Scan, Segment, SegmentReader,
     block_runs::{get_run_range, split_runs},
     range_cache::{ObjectRange, request_runs},
     workload_blocks::WorkloadBlocks,
@@ -31,7 +31,7 @@ const MAX_ROUNDS_PER_BATCH: u32 = 2;
 #[derive(Default)]
 pub(crate) struct QueryRanges {
     /// The query is cancelled once this has no strong reference.
-    guard: Option<Weak<()>>,
+    guard: Option<Weak<ReadGuard>>,
     /// By the segment's hash and the block's offset.
     blocks: RefCell<BTreeMap<(u128, u64), Arc<ObjectRange>>>,
     round_count: Cell<u32>,
@@ -40,7 +40,7 @@ pub(crate) struct QueryRanges {
 }
 
 impl QueryRanges {
-    pub fn new(guard: Option<Weak<()>>) -> Self {
+    pub fn new(guard: Option<Weak<ReadGuard>>) -> Self {
         Self { guard, ..Self::default() }
     }
 

@@ -1,17 +1,21 @@
 //! Reads a segment from its file, or from its stub and the archive.
 
-use std::{mem::size_of_val, sync::Arc};
+use std::{
+    mem::size_of_val,
+    sync::{Arc, Weak},
+};
 
 use bytes::Bytes;
 use serde::de::DeserializeOwned;
 use tailfold_protocol::codec::{DecodeError, decode_value};
 
 use super::{
-    BlockEntry, QueryRanges, Root, Scan, Segment, Stage, StubMap, Table,
+    BlockEntry, QueryRanges, ReadGuard, Root, Scan, Segment, Stage, StubMap, Table,
     block_runs::{count_run_blocks, get_run_range, split_runs},
     block_stream::BlockStream,
     indexed_block::IndexedBlock,
     range_cache::request_runs,
+    read_guard::HeldTable,
     sorted_table::SortedTable,
     workload_blocks::WorkloadBlocks,
 };
@@ -153,6 +157,7 @@ impl<'a> SegmentReader<'a> {
     pub fn scan_sequences(
         &mut self,
         sequence: u64,
+        guard: &Weak<ReadGuard>,
         visit: &mut Visitor<'_>,
     ) -> Result<(), StorageError> {
         let mut first_sequence = self.segment.extent.first_sequence;
@@ -161,10 +166,24 @@ impl<'a> SegmentReader<'a> {
             if sequence < sequence_end {
                 let key =
                     (self.segment.get_hash(), table.block_index.offset | SORTED_TABLE_KEY_FLAG);
-                let cache = &self.storage.cache;
-                let sorted =
-                    cache.get_or_load(key, || SortedTable::read(self, table, first_sequence))?;
-                sorted.scan_records(sequence, visit);
+                let (storage, held) =
+                    (self.storage, guard.upgrade().and_then(|guard| guard.take_table(key)));
+                let sorted = match &held {
+                    Some(held) => held.table.clone(),
+                    None => storage
+                        .cache
+                        .get_or_load(key, || SortedTable::read(self, table, first_sequence))?,
+                };
+                // A small local table is cheap to sort again.
+                if sorted.scan_records(sequence, visit) == ScanEnd::Stopped
+                    && (self.segment.is_archived() || sorted.is_compressed)
+                    && let Some(guard) = guard.upgrade()
+                {
+                    guard.hold_table(held.or_else(|| {
+                        let _permit = storage.held_table_quota.try_acquire(sorted.size_bytes, 0)?;
+                        Some(HeldTable { key, table: sorted, _permit })
+                    }));
+                }
                 return Ok(());
             }
             first_sequence = sequence_end;

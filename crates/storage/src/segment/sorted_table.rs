@@ -1,6 +1,6 @@
 //! An output table in sequence order, which a subscription reads a part at a time.
 
-use super::{SegmentReader, Table};
+use super::{ScanEnd, SegmentReader, Table};
 use crate::{
     StorageError,
     file::{BlockHandle, decode_block, encode_block},
@@ -14,6 +14,8 @@ const PAGE_BYTES: usize = 16 << 10;
 
 pub(super) struct SortedTable {
     pages: Vec<Page>,
+    pub is_compressed: bool,
+    pub size_bytes: u64,
 }
 
 /// The encodings of consecutive outputs.
@@ -24,8 +26,8 @@ struct Page {
 }
 
 impl SortedTable {
-    /// Returns the table and its size in bytes. A table above `output_table_size_bytes` is compressed,
-    /// so that it takes about as much of the cache as others.
+    /// Returns the table and its size in bytes. One that a final merge has enlarged is compressed,
+    /// so that it takes about as much memory as others.
     pub fn read(
         reader: &mut SegmentReader<'_>,
         table: &Table,
@@ -55,8 +57,8 @@ impl SortedTable {
         }
 
         let config = &file.get_directory().storage.config;
-        let is_large = table.raw_bytes > config.output_table_size_bytes * 3 / 2;
-        let level = is_large.then_some(config.compression_level);
+        let is_compressed = table.raw_bytes > config.output_table_size_bytes * 3 / 2;
+        let level = is_compressed.then_some(config.compression_level);
         let (mut pages, mut raw, mut codec) = (Vec::new(), Vec::new(), RecordCodec::default());
         for (index, (id, range)) in records.into_iter().flatten().enumerate() {
             let payload = &payloads[range.start as usize..range.end as usize];
@@ -69,12 +71,13 @@ impl SortedTable {
                 codec = RecordCodec::default();
             }
         }
-        let size_bytes = pages.iter().map(|page| size_of::<Page>() + page.stored.len()).sum();
-        Ok((Self { pages }, size_bytes))
+        let size_bytes: usize =
+            pages.iter().map(|page| size_of::<Page>() + page.stored.len()).sum();
+        Ok((Self { pages, is_compressed, size_bytes: size_bytes as u64 }, size_bytes))
     }
 
     /// Visits the outputs from `sequence` on.
-    pub fn scan_records(&self, sequence: u64, visit: &mut Visitor<'_>) {
+    pub fn scan_records(&self, sequence: u64, visit: &mut Visitor<'_>) -> ScanEnd {
         for page in &self.pages[self.pages.partition_point(|page| page.sequence_end <= sequence)..]
         {
             let raw =
@@ -84,9 +87,10 @@ impl SortedTable {
                 let record =
                     codec.decode_record(&mut remainder).expect("the page has whole records");
                 if record.sequence >= sequence && !visit(&record) {
-                    return;
+                    return ScanEnd::Stopped;
                 }
             }
         }
+        ScanEnd::Exhausted
     }
 }

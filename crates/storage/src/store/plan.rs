@@ -15,7 +15,7 @@ use crate::{
     manifest::Manifest,
     record::{Bound, Stream, Tails},
     record_sources::{RecordSources, compute_order_after},
-    segment::{Access, QueryRanges},
+    segment::{Access, QueryRanges, ReadGuard},
 };
 
 /// Limits on the inputs that the lane copies from the active memtable for a read from disk.
@@ -56,7 +56,7 @@ struct DeferredRead {
     /// round trip. For the outputs of inputs it is the result if all earlier ones were trimmed.
     /// For one input it is the result if only the timers before that input have sealed outputs.
     suffix: Option<ReadResult>,
-    guard: Option<Weak<()>>,
+    guard: Option<Weak<ReadGuard>>,
 }
 
 impl GroupStore {
@@ -81,7 +81,11 @@ impl GroupStore {
             access: Access::LocalQuery,
         };
         if !self.needs_files(query, &memory) {
-            return ReadPlan(Plan::Complete(memory.execute_query(query, MAX_READ_BYTES)));
+            return ReadPlan(Plan::Complete(memory.execute_query(
+                query,
+                MAX_READ_BYTES,
+                &Weak::new(),
+            )));
         }
         ReadPlan(Plan::Deferred(DeferredRead {
             query,
@@ -172,14 +176,14 @@ impl GroupStore {
             flushed_tails,
             access: Access::LocalQuery,
         };
-        active.execute_query(suffix_query, MAX_SUFFIX_BYTES).ok()
+        active.execute_query(suffix_query, MAX_SUFFIX_BYTES, &Weak::new()).ok()
     }
 }
 
 impl ReadPlan {
     /// Makes the read fail with `Cancelled` if `guard` is dropped before the read starts, or
     /// before one of its requests to the archive.
-    pub fn with_guard(mut self, guard: Weak<()>) -> Self {
+    pub fn with_guard(mut self, guard: Weak<ReadGuard>) -> Self {
         if let Plan::Deferred(read) = &mut self.0 {
             read.guard = Some(guard);
         }
@@ -254,7 +258,8 @@ impl DeferredRead {
             flushed_tails: self.flushed_tails,
             access,
         };
-        let mut result = history.execute_query(self.query, MAX_READ_BYTES)?;
+        let guard = self.guard.clone().unwrap_or_default();
+        let mut result = history.execute_query(self.query, MAX_READ_BYTES, &guard)?;
         if matches!(access, Access::Query(ranges) if ranges.is_partial()) {
             return Ok(result);
         }

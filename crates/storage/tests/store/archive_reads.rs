@@ -15,7 +15,7 @@ use tailfold_protocol::{
     version::FormatVersion,
 };
 use tailfold_storage::{
-    Archive, ObjectUpdate, Query, ReadResult, Storage, StorageError, StoreConfig,
+    Archive, ObjectUpdate, Query, ReadGuard, ReadResult, Storage, StorageError, StoreConfig,
 };
 
 use crate::{
@@ -41,7 +41,7 @@ struct Reads {
     /// No read completes before this many have started. Reads are serial while it is 0.
     required_count: usize,
     /// Dropped by the first read.
-    guard: Option<Arc<()>>,
+    guard: Option<Arc<ReadGuard>>,
 }
 
 impl ObservedArchive {
@@ -233,9 +233,11 @@ impl History {
 
     fn check_sequences(&self) {
         let (mut next, workload_count) = (0, u64::from(self.workload_count));
+        let guard = Arc::default();
         while next < self.round_count * workload_count {
-            let query = Query::OutputsBySequence { from: OutputSequence(next), limit: u32::MAX };
-            let Ok(ReadResult::SequencedOutputs(batch)) = self.replica.read(query) else {
+            let query = Query::OutputsBySequence { from: OutputSequence(next), limit: 10 };
+            let plan = self.replica.store.plan_read(query).with_guard(Arc::downgrade(&guard));
+            let Ok(ReadResult::SequencedOutputs(batch)) = plan.execute() else {
                 panic!("{query:?}")
             };
             assert!(!batch.is_empty());
@@ -310,17 +312,18 @@ fn requests_the_blocks_of_all_tables_and_segments_of_version_4_together() {
 }
 
 #[test]
-fn a_subscription_reads_enlarged_output_tables() {
+fn a_subscription_reads_each_enlarged_output_table_once_without_a_cache() {
     let config = StoreConfig {
         block_size_bytes: 1 << 10,
         output_table_size_bytes: 4 << 10,
+        cache_size_bytes: 0,
         ..StoreConfig::default()
     };
+    // The flushes write 400 tables for each segment. A table's blocks are close enough for one request.
     let history = History::new(FormatVersion::V5, config, (100, 20, 2));
     history.check_sequences();
     let count = history.archive.reset_reads(Reads::default()).count;
-    // The flushes wrote over 700 tables.
-    assert!(count < 2 * 64 * 8, "request_count={count}");
+    assert!((2 * 64..2 * 90).contains(&count), "request_count={count}");
     history.read_log(50, false, u32::MAX);
 }
 
@@ -337,7 +340,7 @@ fn returns_a_long_history_in_parts_without_a_cache() {
 
 #[test]
 fn sends_no_further_request_for_a_cancelled_query() {
-    let (history, guard) = (create_long_history(20, 1 << 20), Arc::new(()));
+    let (history, guard) = (create_long_history(20, 1 << 20), Arc::<ReadGuard>::default());
     let query = Query::Inputs { workload: WorkloadIndex(0), from: InputOffset(0), limit: 100 };
     let plan = history.replica.store.plan_read(query).with_guard(Arc::downgrade(&guard));
     history.archive.reset_reads(Reads { guard: Some(guard), ..Reads::default() });
