@@ -131,7 +131,9 @@ def list_cases(cluster: Cluster, ends: list[str], quiet_key: str) -> dict[str, C
         "states": partial(cluster.fetch_path, f"states?time={middle}"),
         "cli state": partial(cluster.run_command, "state", APP, quiet_key, "--time", middle),
         "cli explain": partial(cluster.run_command, "explain", APP, quiet_key, "--from", middle),
-        "cli export": partial(cluster.run_command, "export", APP, quiet_key, export_path, "--force"),
+        "cli export": partial(
+            cluster.run_command, "export", APP, quiet_key, export_path, "--force"
+        ),
         "cli verify": partial(cluster.run_command, "verify", APP, quiet_key),
         "cli read": partial(cluster.run_command, "read", APP, quiet_key),
         "cli states": partial(cluster.run_command, "states", APP, "--time", middle),
@@ -145,7 +147,9 @@ def summarize_answer(name: str, answer: bytes) -> object:
         with tempfile.NamedTemporaryFile() as file:
             file.write(answer)
             file.flush()
-            return subprocess.check_output([arguments.binary, "verify", "--json", "--file", file.name])
+            return subprocess.check_output(
+                [arguments.binary, "verify", "--json", "--file", file.name]
+            )
     return sorted(line for line in answer.splitlines() if not line.startswith(b'{"cursor"'))
 
 
