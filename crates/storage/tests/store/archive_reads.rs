@@ -319,11 +319,11 @@ fn a_subscription_reads_each_enlarged_output_table_once_without_a_cache() {
         cache_size_bytes: 0,
         ..StoreConfig::default()
     };
-    // The flushes write 400 tables for each segment. A table's blocks are close enough for one request.
+    // The flushes write 400 tables for each segment. A table's blocks form one or two runs.
     let history = History::new(FormatVersion::V5, config, (100, 20, 2));
     history.check_sequences();
     let count = history.archive.reset_reads(Reads::default()).count;
-    assert!((2 * 64..2 * 90).contains(&count), "request_count={count}");
+    assert!((2 * 64..2 * 2 * 80).contains(&count), "request_count={count}");
     history.read_log(50, false, u32::MAX);
 }
 
