@@ -23,6 +23,16 @@ fn run_seeds(seeds: Range<u64>, variant: Variant) -> Vec<RunSummary> {
     Vec::from_iter(seeds).into_par_iter().with_max_len(1).map(run_seed).collect()
 }
 
+/// Adds the next seeds to `runs`, which start at seed 0, until one has `event`. Only a few percent of
+/// the seeds have some events, and each commit moves them.
+fn run_until_event(runs: &mut Vec<RunSummary>, variant: Variant, event: &str) {
+    while !runs.iter().any(|run| run.counts.contains_key(event)) {
+        let seed = runs.len() as u64;
+        assert!(seed < 400, "no {event}");
+        runs.extend(run_seeds(seed..seed + FURTHER_SEED_COUNT, variant));
+    }
+}
+
 /// Runs `seeds` again, each on a new thread, which has no state from any earlier run.
 fn repeat_seeds(seeds: Range<u64>, variant: Variant) -> Vec<RunSummary> {
     let repeat_seed =
@@ -42,7 +52,7 @@ fn keeps_every_promise_through_an_upgrade_under_random_faults() {
 
 #[test]
 fn restores_the_backup_under_random_faults() {
-    let summaries = run_seeds(0..40, Variant::Restore);
+    let mut summaries = run_seeds(0..40, Variant::Restore);
     assert!(summaries.iter().all(|summary| summary.counts["backup states restored"] > 0));
     for event in [
         "interrupted restores of a node",
@@ -53,7 +63,7 @@ fn restores_the_backup_under_random_faults() {
         "rounds with a restore after every change",
         "backups with several periods",
     ] {
-        assert!(summaries.iter().any(|summary| summary.counts.contains_key(event)), "no {event}");
+        run_until_event(&mut summaries, Variant::Restore, event);
     }
 }
 
@@ -87,12 +97,7 @@ fn serves_kafka_clients_under_random_faults_and_reproduces_each_run() {
         "Kafka produce errors InvalidRecord",
         "Kafka produce errors OutOfOrderSequenceNumber",
     ] {
-        // Only a few percent of the seeds have an offset out of range, and each commit moves them.
-        while !runs.iter().any(|run| run.counts.contains_key(name)) {
-            let seed = runs.len() as u64;
-            assert!(seed < 400, "name={name}");
-            runs.extend(run_seeds(seed..seed + FURTHER_SEED_COUNT, Variant::Kafka));
-        }
+        run_until_event(&mut runs, Variant::Kafka, name);
     }
     assert_eq!(repeat_seeds(0..8, Variant::Kafka), runs[..8]);
 }

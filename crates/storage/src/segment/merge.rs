@@ -7,12 +7,13 @@ use super::{
     clustered_layout::{OUTPUT_TABLE_COUNT, write_keyed_blocks, write_output_blocks},
     table_merger::{TableCursor, TableMerger, open_cursors},
     tails::{SegmentTails, read_all_tails, read_changed_tails},
+    thinning::select_for_thinning,
 };
 use crate::{StorageError, record::Stream};
 
 const KEYED_STREAMS: [Stream; 3] = [Stream::Inputs, Stream::Chunks, Stream::Snapshots];
 
-/// Merges the segments of `history` from `start`. Thins their snapshots if `stage` is `Final`.
+/// Merges the segments of `history` from `start`. Thins their snapshots and deltas if `stage` is `Final`.
 pub(crate) fn merge_segments(
     history: &[Segment],
     start: usize,
@@ -22,9 +23,11 @@ pub(crate) fn merge_segments(
     let last = segments.last().expect("a merge has at least one segment");
     let directory = last.file.get_directory();
     let config = &directory.storage.config;
+    let is_clustered = stage == Stage::Final
+        && matches!(last.stage, Stage::Mergeable { is_clustered_when_final: true, .. });
     let selection = if stage == Stage::Final {
         let tails = (&read_all_tails(previous)?[..], &read_all_tails(history)?[..]);
-        Selection::select_for_thinning(segments, tails, config.max_thinned_gap_inputs)?
+        select_for_thinning(segments, tails, config.max_thinned_gap_inputs, is_clustered)?
     } else {
         Selection::default()
     };
@@ -40,8 +43,6 @@ pub(crate) fn merge_segments(
         all_tails = read_all_tails(history)?;
         SegmentTails::All(&all_tails)
     };
-    let is_clustered = stage == Stage::Final
-        && matches!(last.stage, Stage::Mergeable { is_clustered_when_final: true, .. });
     SegmentWriter::write_segment(directory, extent, stage, tails, |writer| {
         let mut mergers = Vec::new();
         for stream in KEYED_STREAMS {

@@ -24,6 +24,7 @@ mod sorted_table;
 mod table_builder;
 mod table_merger;
 mod tails;
+mod thinning;
 mod workload_blocks;
 mod writer;
 
@@ -83,7 +84,7 @@ pub(crate) enum Stage {
     Mergeable {
         level: u8,
         window_end: Timestamp,
-        /// Whether the final merge writes the layout of [`clustered_layout`].
+        /// Whether the final merge writes the layout of [`clustered_layout`], and thins deltas.
         #[serde(default, with = "tailfold_protocol::version::since_v5")]
         is_clustered_when_final: bool,
     },

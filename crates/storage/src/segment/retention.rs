@@ -1,10 +1,12 @@
-//! Selects the records that thinning, trimming and archiving keep.
+//! Selects the records that trimming and archiving keep.
 //!
 //! # Invariant
 //!
 //! A snapshot references only chunks of its workload's previous snapshot and chunks appended after
 //! that snapshot. So the chunks of one snapshot and all later chunks serve every later snapshot.
 //! The deltas that end after a snapshot can precede its chunks, and are kept by their `order`.
+
+use std::ops::Range;
 
 use hashbrown::HashMap;
 use tailfold_protocol::{
@@ -18,17 +20,13 @@ use crate::{
     record::{Record, RecordId, Stream, Tail, Tails, get_tail},
 };
 
-/// Thinning keeps at least one of this many consecutive snapshots. Agents space snapshots by
-/// replay cost, so this bounds the replay of a guest whose inputs are expensive.
-const MAX_THINNING_RATIO: usize = 8;
-
 /// What a snapshot needs from the other streams.
 #[derive(Clone)]
 pub(crate) struct SnapshotReferences {
-    next_input_offset: u64,
+    pub(super) next_input_offset: u64,
     /// The chunk tail when the snapshot was committed.
-    chunk_tail: u64,
-    chunk_offsets: Vec<u64>,
+    pub(super) chunk_tail: u64,
+    pub(super) chunk_offsets: Vec<u64>,
 }
 
 impl SnapshotReferences {
@@ -39,7 +37,7 @@ impl SnapshotReferences {
     }
 
     /// Returns the snapshots in `segments` by workload index, oldest first.
-    fn read_all(
+    pub(super) fn read_all(
         segments: &[Segment],
         should_keep_older: bool,
     ) -> Result<HashMap<u32, Vec<Self>>, StorageError> {
@@ -66,22 +64,33 @@ impl SnapshotReferences {
 pub(super) struct KeySet {
     listed: Vec<u64>,
     start: u64,
-    /// The records with a greater `order` are kept whatever their key.
-    last_dropped_order: Option<u64>,
+    /// The records with an `order` in one of these ascending ranges are kept whatever their key.
+    orders: Vec<Range<u64>>,
 }
 
 impl KeySet {
-    fn new(listed: impl IntoIterator<Item = u64>, start: u64) -> Self {
+    pub fn new(listed: impl IntoIterator<Item = u64>, start: u64) -> Self {
         let mut listed: Vec<_> = listed.into_iter().collect();
         listed.sort_unstable();
-        Self { listed, start, last_dropped_order: None }
+        Self { listed, start, orders: Vec::new() }
     }
 
-    /// Returns whether a record is kept among those from the key `first` to the record `last`.
+    pub fn with_orders(self, orders: Vec<Range<u64>>) -> Self {
+        Self { orders, ..self }
+    }
+
     #[inline]
-    pub fn keeps_any(&self, first: u64, last: RecordId) -> bool {
+    pub fn keeps_record(&self, id: RecordId) -> bool {
+        let find_orders =
+            || self.orders.get(self.orders.partition_point(|orders| orders.end <= id.order));
+        self.intersects(id.key, id.key)
+            || find_orders().is_some_and(|orders| orders.contains(&id.order))
+    }
+
+    /// Returns false only if no record is kept among those from the key `first` to the record `last`.
+    fn keeps_any(&self, first: u64, last: RecordId) -> bool {
         self.intersects(first, last.key)
-            || self.last_dropped_order.is_some_and(|order| last.order > order)
+            || self.orders.first().is_some_and(|orders| last.order >= orders.start)
     }
 
     /// Returns whether the set contains a key in `first..=last`.
@@ -128,68 +137,19 @@ impl Selection {
     ) -> Self {
         let select_keys = |snapshot: SnapshotReferences| {
             let offsets = KeySet::new([], snapshot.next_input_offset);
-            let chunks = KeySet {
-                last_dropped_order: Some(snapshot.next_input_offset),
-                ..KeySet::new(snapshot.chunk_offsets, snapshot.chunk_tail)
-            };
+            let later_orders = snapshot.next_input_offset + 1..u64::MAX;
+            let chunks = KeySet::new(snapshot.chunk_offsets, snapshot.chunk_tail)
+                .with_orders(vec![later_orders]);
             [offsets.clone(), KeySet::default(), chunks, offsets]
         };
-        Self(
-            snapshots
-                .into_iter()
-                .map(|(workload, snapshot)| (workload, select_keys(snapshot)))
-                .collect(),
-            KeySet::default(),
+        Self::from_key_sets(
+            snapshots.into_iter().map(|(workload, snapshot)| (workload, select_keys(snapshot))),
         )
     }
 
-    /// Keeps all inputs, each workload's last snapshot in `segments`, and enough of the others
-    /// that no new gap exceeds `max_gap_inputs`. The tails precede and end `segments`.
-    ///
-    /// A workload with deltas keeps everything. Its snapshots are already as far apart as their size
-    /// warrants, and a past state needs the deltas between them.
-    pub(super) fn select_for_thinning(
-        segments: &[Segment],
-        (previous_tails, tails): (&[Tails], &[Tails]),
-        max_gap_inputs: u64,
-    ) -> Result<Self, StorageError> {
-        let select_keys = |workload: u32, snapshots: &[SnapshotReferences]| {
-            let get_delta_end =
-                |tails| get_tail(tails, workload, Stream::Chunks).order_end.saturating_sub(1);
-            let has_deltas = get_delta_end(tails) > get_delta_end(previous_tails);
-            let Some(last) = snapshots.last().filter(|_| !has_deltas) else {
-                return Default::default();
-            };
-            let previous_tail = get_tail(previous_tails, workload, Stream::Snapshots);
-            let (mut kept_offset, mut dropped_count) = (previous_tail.key_end.saturating_sub(1), 0);
-            let mut kept = vec![last];
-            for [snapshot, next] in snapshots.array_windows() {
-                dropped_count += 1;
-                if dropped_count == MAX_THINNING_RATIO
-                    || next.next_input_offset - kept_offset > max_gap_inputs
-                {
-                    kept.push(snapshot);
-                    (kept_offset, dropped_count) = (snapshot.next_input_offset, 0);
-                }
-            }
-            let chunk_offsets =
-                kept.iter().flat_map(|snapshot| snapshot.chunk_offsets.iter().copied());
-            let offsets = kept.iter().map(|snapshot| snapshot.next_input_offset);
-            [
-                KeySet::default(),
-                KeySet::default(),
-                KeySet::new(chunk_offsets, last.chunk_tail),
-                KeySet::new(offsets, last.next_input_offset),
-            ]
-        };
-        let workloads = SnapshotReferences::read_all(segments, true)?;
-        Ok(Self(
-            workloads
-                .iter()
-                .map(|(&index, snapshots)| (index, select_keys(index, snapshots)))
-                .collect(),
-            KeySet::default(),
-        ))
+    /// The sets of each workload are indexed by [`Stream`]. Other workloads keep everything.
+    pub(super) fn from_key_sets(sets: impl IntoIterator<Item = (u32, [KeySet; 4])>) -> Self {
+        Self(sets.into_iter().collect(), KeySet::default())
     }
 
     pub(super) fn get_keys(&self, workload: u32, stream: Stream) -> &KeySet {

@@ -99,7 +99,7 @@ impl TableCursor<'_> {
                 break;
             }
             (self.block_position, self.codec) = (self.block.len() - remainder.len(), codec);
-            if keys.keeps_any(record.id.key, record.id) {
+            if keys.keeps_record(record.id) {
                 builder.append_record(&record);
             }
         }

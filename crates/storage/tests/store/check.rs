@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use tailfold_protocol::{
     ChunkOffset, Digest, InputOffset, OutputOffset, OutputSequence, Timestamp, WorkloadIndex,
-    step::SnapshotRecord,
+    step::SnapshotRecord, version::FormatVersion,
 };
 use tailfold_storage::{Expiry, Query, ReadResult, StorageError};
 
@@ -27,7 +27,11 @@ pub fn check_replica(replica: &Replica, model: &Model) -> CheckResult {
             first_offset <= expired.map_or(0, get_snapshot_offset),
             "needed inputs were trimmed"
         );
-        checker.check_deltas(first_offset)?;
+        if model.version < FormatVersion::V5 {
+            checker.check_deltas(first_offset)?;
+        } else {
+            checker.check_thinned_deltas(first_offset, &snapshots)?;
+        }
         checker.check_times()?;
         checker.check_outputs()?;
         checker.check_expiry()?;
@@ -139,6 +143,29 @@ impl WorkloadChecker<'_> {
             }
         }
         Ok(())
+    }
+
+    /// Requires every delta after the last of `snapshots`. Between two of them, requires all deltas
+    /// unless they are few and each has several inputs.
+    fn check_thinned_deltas(&self, start: u64, snapshots: &[SnapshotRecord]) -> CheckResult {
+        let mut after = start;
+        for through in snapshots.iter().map(get_snapshot_offset).filter(|offset| *offset > start) {
+            let ends = after + 1..=through;
+            let deltas = self.expected.list_deltas();
+            let expected: Vec<_> =
+                deltas.filter(|delta| ends.contains(&delta.end.next_input_offset.0)).collect();
+            let (workload, after_offset) = (self.workload, InputOffset(after));
+            let query =
+                Query::Deltas { workload, after: after_offset, through: InputOffset(through) };
+            let ReadResult::Deltas(batch) = self.replica.read(query)? else { panic!("{query:?}") };
+            let actual: Vec<_> = batch.iter().map(Result::unwrap).collect();
+            let is_cheap = expected.len() <= 28
+                && expected.iter().all(|delta| delta.start + 1 < delta.end.next_input_offset);
+            assert!(actual.iter().all(|delta| expected.contains(delta)), "{query:?}");
+            assert!(actual == expected || is_cheap, "{query:?}");
+            after = through;
+        }
+        self.check_deltas(after)
     }
 
     fn check_expiry(&self) -> CheckResult {

@@ -9,6 +9,7 @@ mod input_outputs;
 mod model;
 mod replica;
 mod sources;
+mod thinning;
 mod transfers;
 mod workloads;
 
