@@ -147,9 +147,11 @@ def summarize_answer(name: str, answer: bytes) -> object:
         with tempfile.NamedTemporaryFile() as file:
             file.write(answer)
             file.flush()
-            return subprocess.check_output(
+            answer = subprocess.check_output(
                 [arguments.binary, "verify", "--json", "--file", file.name]
             )
+    # An agent can take a snapshot at any time.
+    answer = re.sub(rb'"snapshot_count":\d+', b"", answer)
     return sorted(line for line in answer.splitlines() if not line.startswith(b'{"cursor"'))
 
 

@@ -46,10 +46,14 @@ pub(super) fn select_for_thinning(
         let has_deltas = get_delta_end(tails) > get_delta_end(previous_tails);
         if !has_deltas || (thins_deltas && references.len() > 1) {
             let delta_counts = has_deltas.then(|| {
-                // Earlier segments have an unknown part of the deltas before the first snapshot.
-                let mut counts = vec![0; references.len()];
-                counts[0] = u32::MAX;
-                counts
+                // A snapshot commits after the deltas around it, which can be in earlier segments.
+                let is_covered = |start: &SnapshotReferences| {
+                    start.next_input_offset >= get_delta_end(previous_tails)
+                };
+                let later_counts = references[..references.len() - 1]
+                    .iter()
+                    .map(|start| if is_covered(start) { 0 } else { u32::MAX });
+                std::iter::once(u32::MAX).chain(later_counts).collect()
             });
             workloads.insert(workload, Snapshots { references, delta_counts });
         }
