@@ -82,6 +82,7 @@ The figures are those of their time. `bugs/` has one file for each investigated 
 - [The write-ahead log](wal.md)
 - [The WAL's own directory](wal-directory.md)
 - [Segment layout, compression and merges](segment-layout.md)
+- [Audits from the archive, and the layout of a final segment](archive-reads.md)
 - [Writing and uploading a byte fewer times](write-once-segments.md)
 - [Checkpoints of the workload table](workload-table.md)
 - [Idempotency keys](idempotency-keys.md)

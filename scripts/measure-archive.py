@@ -31,7 +31,7 @@ from delaying_proxy import DelayingProxy, run_proxy
 
 APP = "bench-ledger"
 ARCHIVE_TIMEOUT_S = 600
-REQUEST_TIMEOUT_S = 120
+REQUEST_TIMEOUT_S = 600
 
 
 @dataclass(frozen=True)
@@ -118,7 +118,7 @@ def list_cases(cluster: Cluster, ends: list[str], quiet_key: str) -> dict[str, C
     first = json.loads(cluster.fetch_path("workloads/merchant-0/inputs?limit=1"))["timestamp"]
     start, end = (datetime.fromisoformat(value) for value in [first, *ends][-2:])
     middle = format_time(start + (end - start) / 2)
-    for key in ("merchant-0", "merchant-30", quiet_key):
+    for key in ("merchant-0", f"merchant-{arguments.workloads // 50 + 1}", quiet_key):
         cases[f"state {key}"] = partial(cluster.fetch_path, f"workloads/{key}/state?time={middle}")
     for count in sorted({1, (len(ends) + 1) // 2, len(ends)}):
         path = f"{quiet}/export?to={ends[count - 1]}"
