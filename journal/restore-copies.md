@@ -26,8 +26,8 @@ election also repeats one object.
 | 413 MB | 13 MB | 1.06 times |
 | 6 TB, estimated | 690 MB | Under 1.001 times |
 
-The first row waited for the budget for bulk traffic. The others, and all copies below, ran in a build that skips it: on this
-machine the budget stayed so low that the source needed over 200 s to archive 300 MB. With it, the first row's pass took 14 s.
+The first row waited for the budget for bulk traffic, and its pass took 14 s. The next two, and the table of copies below, ran in a
+build that skips the budget. At 100 ms with a tenth of the requests throttled, the budget and 311 MB in 23 segments, the ratio was 1.12.
 
 A pass of the scrub takes 130 days at that size. Interleaving its batches with its segments would still miss batches of a busy shard,
 whose writes can exceed the scrub's rate. So a second task reads each batch once, at the rate of the writes. It costs 13 reads a second.
@@ -54,6 +54,10 @@ The path in which the store returns a SHA-256 for each copied part, as AWS shoul
 The bytes that are read belong to segments below 8 MiB. The times include the download and the upload of 125 to 250 MB of stubs, which are large
 here because the guest has no snapshots.
 
+With SSE-KMS and Object Lock, at 100 ms with a tenth throttled, 311 MB took 63 copied parts, exactly one read of each byte, and 30 s.
+Its set-up stalled twice, which was first blamed on the budget. Probably a checkpoint and the archival uploaded one segment twice, as
+they can with `--archive-after 2s`. A KMS key then changes the entity tag, and the followers wait 10 minutes for a receipt.
+
 For 143 TB that is 17.3 million parts, or 720,000 for a shard with 32 in flight. If a store copies a part in 30 ms plus 8 MiB at
 90 MB/s, they take 0.8 hours at 6,200 requests a second. At S3's 3,500 a second for one prefix they take 1.4 hours. A reread at 16 requests of 4 MiB is
 bound by the nodes' links: 6.4 hours for five nodes with 10 Gbit/s, and at most the sum of both times. Neither rate was measured.
@@ -65,7 +69,8 @@ bound by the nodes' links: 6.4 hours for five nodes with 10 Gbit/s, and at most 
 | 32 files of a shard at once, instead of two of a node. 20,000 workloads resume at 100 ms | 13 to 18 s | 1.5 s |
 | Three concurrent rounds for a batch of keys, and adjacent filters. 3,000 new keys against 4 million | 34 s at 30 ms | 0.59 s at 100 ms with a tenth throttled, and at most 0.87 s for 36 more |
 
-A resend of 3,000 keys from the oldest remote file took 7.4 s there, because each is in another page.
+Against 2 million keys in a backup of 0.4, the first batch took 2.6 s and 48 more at most 0.64 s. A resend of the 3,000 oldest keys
+took 6.2 and 7.4 s, because most are in different pages. No run had the peak rate.
 
 A day's keys of a real shard have 70,000 filters. Adjacent ones take 1,100 requests. Those of a backup from 0.4 take 70,000, which is at least 27 s
 at 100 ms and 256 at once. Copying key files before segments was rejected: they have 10 GB in such a shard, and takeovers would wait for them.

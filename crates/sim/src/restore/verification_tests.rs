@@ -94,7 +94,9 @@ fn a_scrub_that_is_too_slow_for_its_pass_reads_every_batch_before_it_expires() {
 #[test]
 fn a_new_leader_reports_the_damage_that_an_earlier_one_has_found() {
     let mut simulation = start_simulation(|config| config.scrub_interval = Duration::from_hours(1));
-    let name = list_batch_names(simulation.get_bucket()).pop().unwrap();
+    // Only a pass reads an old checkpoint.
+    let mut names = simulation.get_bucket().copy_objects().into_keys();
+    let name = names.find(|name| name.contains("shard-0/checkpoints/")).unwrap();
     simulation.get_bucket().apply_change((name.clone(), None));
     simulation.verify_backup().unwrap_err();
     simulation.restart_shard_leader();
