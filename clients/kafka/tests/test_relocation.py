@@ -2,6 +2,8 @@
 
 import asyncio
 import signal
+import socket
+import struct
 import threading
 import time
 from collections.abc import Iterator
@@ -10,7 +12,7 @@ from pathlib import Path
 
 import pytest
 from confluent_kafka.admin import AdminClient
-from harness import LIBRARIES, Cluster, build_lines, wait_until
+from harness import LIBRARIES, TIMEOUT_S, Cluster, build_lines, wait_until
 from test_clients import build_config
 
 LOG_NODES = ["log-0", "log-1", "log-2"]
@@ -138,6 +140,42 @@ def test_clients_leave_an_isolated_gateway(cluster: Cluster, blocked_count: int)
     for proxy in proxies.values():
         proxy.is_blocked = False
     wait_until(lambda: list_brokers(cluster, "gateway-1") == [0, 1])
+
+
+def encode_string(text: str) -> bytes:
+    return struct.pack(">h", len(text)) + text.encode()
+
+
+def find_coordinator(cluster: Cluster, node_id: str, topics: list[str]) -> int | None:
+    """Asks after a `Metadata` request for `topics`. Returns `None` if the connection closes."""
+    credentials = f"\0any\0{cluster.description['token']}".encode()
+    # SaslHandshake, SaslAuthenticate, Metadata and FindCoordinator
+    requests = [
+        (17, 1, encode_string("PLAIN")),
+        (36, 0, struct.pack(">i", len(credentials)) + credentials),
+        (3, 1, struct.pack(">i", len(topics)) + b"".join(map(encode_string, topics))),
+        (10, 0, encode_string("group")),
+    ]
+    address = cluster.nodes[node_id]["address"].split(":")
+    with socket.create_connection(address, TIMEOUT_S) as connection:
+        reader = connection.makefile("rb")
+        for api_key, version, body in requests:
+            frame = struct.pack(">hhi", api_key, version, 0) + encode_string("test") + body
+            connection.sendall(struct.pack(">i", len(frame)) + frame)
+            response = reader.read(int.from_bytes(reader.read(4), "big"))
+            assert response or api_key == 10
+    return struct.unpack_from(">ihi", response)[2] if response else None
+
+
+def test_an_isolated_gateway_disconnects_a_consumer_that_knows_no_topic(cluster: Cluster) -> None:
+    """librdkafka would send its first request for a topic there, and can lose it for minutes."""
+    proxies, topics = insert_proxies(cluster), [f"{cluster.deploy_echo()}.outputs"]
+    wait_until(lambda: find_coordinator(cluster, "gateway-0", []) == 0)
+    wait_until(lambda: find_coordinator(cluster, "gateway-0", topics) == 0)
+    for proxy in proxies.values():
+        proxy.is_blocked = True
+    wait_until(lambda: find_coordinator(cluster, "gateway-0", topics) == 1)
+    assert find_coordinator(cluster, "gateway-0", []) is None
 
 
 def test_a_stopped_gateway_leaves_the_metadata_and_clients_learn_of_its_return(

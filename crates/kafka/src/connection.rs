@@ -8,7 +8,7 @@ use std::{convert::Infallible, future::ready, os::fd::RawFd, sync::Arc, time::Du
 
 use bytes::Bytes;
 use futures_util::{FutureExt, future::BoxFuture};
-use kafka_protocol::messages::ApiKey;
+use kafka_protocol::messages::{ApiKey, MetadataRequest};
 use tailfold_client::Client;
 use tailfold_fair_limit::{FairPermit, Requester, UNCHARGED_BYTES};
 use tokio::{
@@ -83,7 +83,15 @@ impl KafkaServer {
             let _permit = admit_token(caller.create_requester()).await?;
             let (appender, fetcher) = Default::default();
             let probe = &PeerProbe::new(descriptor);
-            let session = Session { caller, coordinators, stamp, probe, appender, fetcher };
+            let session = Session {
+                caller,
+                coordinators,
+                stamp,
+                probe,
+                appender,
+                fetcher,
+                is_bootstrapping: false,
+            };
             session.serve_requests(stream, shutdown).await
         };
         match serve.await {
@@ -104,6 +112,8 @@ struct Session<'a> {
     probe: &'a PeerProbe,
     appender: Appender,
     fetcher: Fetcher,
+    /// Whether the last `Metadata` request asked only for the brokers, as a new librdkafka client does.
+    is_bootstrapping: bool,
 }
 
 impl Session<'_> {
@@ -135,12 +145,18 @@ impl Session<'_> {
                     // Only one large response exists at a time, also if the client reads none.
                     let idle_bytes = (MAX_PENDING_BYTES - UNCHARGED_BYTES) as u32;
                     drop(pending_bytes.acquire_many(idle_bytes).await);
-                    let api_key = request.envelope.api_key;
+                    let (api_key, is_bootstrapping) =
+                        (request.envelope.api_key, self.is_bootstrapping);
                     let run = self.run_request(request, &mut charge);
                     match api_key {
                         // These have their own short timeouts.
                         ApiKey::Metadata | ApiKey::Fetch => run.await?,
                         ApiKey::InitProducerId => presence.start_unless_isolated(run).await?,
+                        // librdkafka would ask this gateway for its topics, and lose that request
+                        // without a retry once the coordinator's broker list omits this gateway.
+                        ApiKey::FindCoordinator if is_bootstrapping => {
+                            presence.start_unless_isolated(run).await?
+                        }
                         _ => presence.complete_unless_isolated(run).await?,
                     }
                 };
@@ -230,7 +246,12 @@ impl Session<'_> {
                 self.caller.has_stable_sequences |= has_stable_sequences(request);
                 envelope.encode_versions()
             }
-            ApiKey::Metadata => respond!(describe_cluster, caller, envelope.version),
+            ApiKey::Metadata => {
+                let body: MetadataRequest = request.decode_body()?;
+                self.is_bootstrapping =
+                    envelope.version > 0 && body.topics.as_ref().is_some_and(Vec::is_empty);
+                envelope.encode_response(&describe_cluster(caller, envelope.version, body).await)
+            }
             ApiKey::InitProducerId => respond!(
                 IdempotentProducers::allocate_producer_id,
                 &mut self.appender.idempotent,
