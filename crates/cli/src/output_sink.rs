@@ -6,11 +6,8 @@
 use std::{
     ffi::OsString,
     fs::File,
-    io::{self, ErrorKind, Seek, SeekFrom, Write},
-    os::{
-        fd::AsFd,
-        unix::fs::{FileExt, FileTypeExt},
-    },
+    io::{self, ErrorKind, Write},
+    os::{fd::AsFd, unix::fs::FileTypeExt},
     path::Path,
     process::{Child, Command, Stdio},
     time::Duration,
@@ -22,7 +19,7 @@ use rustix::{
     pipe::{fcntl_getpipe_size, fcntl_setpipe_size},
 };
 
-use crate::output::{print_note, write_stdout};
+use crate::{output::write_stdout, output_file::OutputFile};
 
 const POLL_INTERVAL: Duration = Duration::from_millis(1);
 /// The default of `fs.pipe-max-size`.
@@ -31,7 +28,7 @@ const MAX_PIPE_BYTES: usize = 1 << 20;
 pub enum OutputSink {
     Stdout,
     /// Stdout is this regular file, which confirms lines with a sync.
-    SyncedFile(File),
+    SyncedFile(OutputFile),
     /// Runs once for each batch, and confirms it by reading all of it and exiting with 0.
     Command {
         program: OsString,
@@ -57,9 +54,7 @@ impl OutputSink {
         if !file_type.is_file() {
             return Ok(Self::Stdout);
         }
-        run_locked(&stdout, || end_last_line(&stdout, cursor_file.exists()))
-            .context("cannot check the last line of stdout")?;
-        Ok(Self::SyncedFile(stdout))
+        Ok(Self::SyncedFile(OutputFile::from_stdout(stdout)))
     }
 
     /// Returns once the receiver has confirmed `lines`.
@@ -67,10 +62,7 @@ impl OutputSink {
         match self {
             _ if lines.is_empty() => Ok(()),
             Self::Stdout => write_stdout(lines),
-            Self::SyncedFile(file) => {
-                run_locked(file, || write_stdout(lines))?;
-                file.sync_data().context("cannot sync stdout")
-            }
+            Self::SyncedFile(file) => file.append_lines(lines).context("cannot write to stdout"),
             Self::Command { program, arguments } => {
                 run_batch_command(Command::new(program).args(arguments), lines).with_context(|| {
                     format!(
@@ -81,53 +73,6 @@ impl OutputSink {
             }
         }
     }
-}
-
-/// Keeps a subscriber that shares `file` from taking a write in progress for an interrupted one.
-fn run_locked(file: &File, action: impl FnOnce() -> anyhow::Result<()>) -> anyhow::Result<()> {
-    // Some network file systems have no locks.
-    let _ = file.lock();
-    let result = action();
-    let _ = file.unlock();
-    result
-}
-
-/// Makes `stdout` end with a line terminator. If `is_resuming`, an unterminated line is from an
-/// interrupted batch, which will be repeated, so it is removed.
-fn end_last_line(mut stdout: &File, is_resuming: bool) -> anyhow::Result<()> {
-    let size_bytes = stdout.metadata()?.len();
-    // Stdout itself is write-only.
-    let line_start = match File::open("/dev/stdout") {
-        Ok(reader) => find_last_line(&reader, size_bytes)?,
-        Err(error) => {
-            print_note(&format!(
-                "stdout can end with a partial line, and is not readable: {error}"
-            ));
-            size_bytes
-        }
-    };
-    if line_start < size_bytes && is_resuming {
-        stdout.set_len(line_start)?;
-        stdout.seek(SeekFrom::End(0))?;
-    } else if line_start < size_bytes {
-        stdout.write_all(b"\n")?;
-    }
-    Ok(())
-}
-
-/// Returns the offset after the last line terminator before `end`, or 0.
-fn find_last_line(file: &File, mut end: u64) -> io::Result<u64> {
-    let mut buffer = [0; 8192];
-    while end > 0 {
-        let start = end.saturating_sub(buffer.len() as u64);
-        let block = &mut buffer[..(end - start) as usize];
-        file.read_exact_at(block, start)?;
-        if let Some(index) = block.iter().rposition(|byte| *byte == b'\n') {
-            return Ok(start + index as u64 + 1);
-        }
-        end = start;
-    }
-    Ok(0)
 }
 
 /// Divides `lines` into parts of whole lines. Only a part with one line exceeds `max_bytes`.

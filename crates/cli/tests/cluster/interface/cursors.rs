@@ -267,23 +267,41 @@ async fn a_cursor_file_passes_only_confirmed_lines() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn a_resumed_subscription_removes_the_partial_line_of_its_file() {
+async fn a_subscription_removes_only_an_interrupted_line_from_its_file() {
     let fixture = start_single_shard().await;
-    let path = fixture.write_file("outputs", "header");
-    let command = "subscribe echo --no-follow --cursor-file cursor";
-    let mut expected = String::from("header\n");
-    for (data, partial_line) in
-        [("a", String::new()), ("b", "b".repeat(20_000)), ("c", "m1\t".into())]
-    {
-        call_workload(&fixture, "m1", data).await;
-        // The second run shares its offset with the interrupted one, as in `while ...; done > FILE`.
-        let mut file =
-            std::fs::File::options().write(true).append(data != "b").open(&path).unwrap();
-        std::io::Seek::seek(&mut file, std::io::SeekFrom::End(0)).unwrap();
-        std::io::Write::write_all(&mut file, partial_line.as_bytes()).unwrap();
-        fixture.run_configured_command(command, "", |child| child.stdout(file)).await.get_text();
-        expected += &format!("m1\t{data}\n");
-        assert_eq!(std::fs::read_to_string(&path).unwrap(), expected);
+    let path = fixture.write_file("outputs", "");
+    let run_script = async |script: &str| {
+        let functions = r#"subscribe() { $limit "$0" subscribe echo --no-follow --cursor-file "$1"; }
+            limit_size() { limit="prlimit --core=0 --fsize=$(($(wc -c <outputs) + 10000))"; }"#;
+        let mut command = Command::new("sh");
+        command.args(["-c", &format!("{functions}; {script}"), BINARY]);
+        command.current_dir(path.parent().unwrap()).env("TAILFOLD_TOKEN", &fixture.token);
+        command.env("TAILFOLD_CLUSTER", fixture.cluster.get_directory().get_path());
+        assert!(command.status().await.unwrap().success(), "{script}");
+    };
+    // At the size limit, SIGXFSZ kills the writer. If that is ignored, the write fails as on a full disk.
+    let interrupt = "(limit_size; ! subscribe cursor)";
+    let mut expected = String::new();
+    for (script, foreign_text) in [
+        ("printf header >>outputs; subscribe cursor >>outputs".into(), "header\n"),
+        ("printf note >>outputs; subscribe cursor >>outputs".into(), "note\n"),
+        (format!("{interrupt} >>outputs && subscribe cursor >>outputs"), ""),
+        // Both runs share one file offset, and do not append.
+        (format!("({interrupt} && subscribe cursor) 1<>outputs"), ""),
+        (
+            format!(
+                "trap '' XFSZ; {interrupt} >>outputs && printf note >>outputs && subscribe cursor >>outputs"
+            ),
+            "note\n",
+        ),
+        // Another subscriber follows the interrupted one.
+        (format!("{interrupt} >>outputs && cp cursor other && subscribe other >>outputs"), ""),
+    ] {
+        let data = "a".repeat(20_000);
+        call_workload(&fixture, "m1", &data).await;
+        run_script(&script).await;
+        expected += &format!("{foreign_text}m1\t{data}\n");
+        assert!(std::fs::read_to_string(&path).unwrap() == expected, "{script}");
     }
 }
 
