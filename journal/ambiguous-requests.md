@@ -34,8 +34,9 @@ The exit status alone did not suffice: a model's independent test found that `--
 The last line is therefore written only to an empty pipe, and must be read. A seekable file's offset would also catch `head`, but a command
 that opens `/dev/stdin` again leaves it at 0, and would be refused after it had processed the batch.
 
-An interrupted write left a partial line. In a file, a resumed run now cuts it off, under a lock that other subscribers of the file hold while they
-write. A first run only terminates it, because it is not its own. A command's pipe grows to 1 MiB and gets whole lines that fit, which no signal divides.
+An interrupted write left a partial line. At first a resumed run cut off any unterminated last line, which also deleted another program's text,
+and a running subscriber of the same file appended to it. Terminating it instead would turn `5000` into `50`. So the range of a write in progress is in an
+extended attribute of the file, and each batch checks that under a lock. The cursor file could not hold it for the other subscribers. A command's pipe grows to 1 MiB and gets whole lines that fit, which no signal divides.
 
 ## Base64
 
@@ -89,6 +90,9 @@ The refusal was `permission_denied`, because a shared session isolates that erro
 `cluster_paused`. It is final, except for Kafka. A gateway shares its sessions among callers, so a retriable one would hold their resends until the
 pause had ended. A token that declares resends was not built: the producer that resends is the one that continues with new records.
 
+The Python client gives each single append a random key for its own retries, so its new inputs passed as resends. Such a key now has a
+suffix that the shard recognizes. A prefix would have changed the order of the keys, and increasing ones need no lookup.
+
 ## Kafka offset commits
 
 The commit "Refuse overtaken Kafka commits, and show kafkajs one broker id" has both attempts below, and the next one reverts them.
@@ -132,6 +136,22 @@ stayed at its gateway.
 | One broker for consumers too | Every gateway would have to forward the requests of groups |
 | Refuse a batch that equals a recent one | Awaited sends of equal records would fail after each reconnection |
 | Id 0 without `allowAutoTopicCreation` too | The admin client sends that, and alternates between the two lists. From the source, each change would abort an authentication |
+
+With `allowAutoTopicCreation: false`, the same script with 80 sends saved 9 of 308 records twice.
+
+## A new consumer at an isolated gateway
+
+`test_clients_leave_an_isolated_gateway` failed in 3 of 10 runs on a busy machine. A producer was suspected, but 346 new producers all
+finished. The debug log of librdkafka 2.16 showed a consumer. It learned both ids from the isolated gateway, connected to that one, and was sent to the other
+as its coordinator. It then asked the first for its topic and the second for the brokers. If the second answer came first, it removed the first broker
+with the queued request, and skipped all later refreshes as "already being requested".
+
+| Option | Verdict |
+|---|---|
+| The isolated gateway omits itself | While all shards are down, each gateway would list only the other, and cause the same removal |
+| The others list it | New clients would be sent to stopped gateways |
+| Close at every `FindCoordinator` | A Java client can ask before it knows another address, and a running consumer has requests for topics in flight |
+| Close if the connection has asked only for the brokers | Chosen. The client knows the other addresses, and has no such request yet |
 
 ## A frozen command
 

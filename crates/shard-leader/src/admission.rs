@@ -266,12 +266,16 @@ fn check_restore_drain(map: &ClusterMap, state: &ShardState, app: AppId) -> Resu
 }
 
 /// An input that is saved during a restore's pause precedes the overdue timers, and can cancel one.
-/// Only a resent input may, and that has an idempotency key.
+/// Only a resent input may, and that has an idempotency key from its producer.
 fn check_resends(map: &ClusterMap, state: &ShardState, records: &AppendBatch) -> Result<(), Error> {
+    /// Ends the key that a client library generates for its own retries.
+    const GENERATED_KEY_SUFFIX: &[u8] = b"~tailfold";
     if state.restore_pause.is_none() {
         return Ok(());
     }
-    let keyless = records.iter().flatten().filter(|record| record.idempotency_key.is_empty());
+    let keyless = records.iter().flatten().filter(|record| {
+        record.idempotency_key.is_empty() || record.idempotency_key.ends_with(GENERATED_KEY_SUFFIX)
+    });
     let apps = std::collections::BTreeSet::from_iter(keyless.map(|record| record.app));
     if apps.into_iter().any(|app| map.accepts_only_resends(app)) {
         return Err(Error::ClusterPaused);

@@ -28,6 +28,8 @@ _MAX_REQUEST_LINE_COUNT = 65_536
 # Half of the idle time after which a shard forgets a producer.
 _PRODUCER_LIFETIME_S = 1800.0
 _NEW_PRODUCER = "new"
+# Tells a restored cluster that the caller gave no idempotency key, so the input is new.
+_GENERATED_KEY_SUFFIX = "~tailfold"
 # Every attempt of a request gets these refusals.
 _REPEATABLE_CODES = frozenset(
     {
@@ -77,7 +79,8 @@ def ensure_idempotency_key(line: str) -> str:
     """A generated key starts with the time, because increasing keys need no lookup."""
     if _has_idempotency_key(line):
         return line
-    return _add_idempotency_key(line, f"{time.time_ns():016x}{secrets.token_urlsafe(12)}")
+    key = f"{time.time_ns():016x}{secrets.token_urlsafe(12)}{_GENERATED_KEY_SUFFIX}"
+    return _add_idempotency_key(line, key)
 
 
 def build_age_header(first_attempt_at_s: float) -> dict[str, str]:
