@@ -60,24 +60,30 @@ pub(super) struct ImportName {
     pub has_workload: bool,
 }
 
+impl ImportName {
+    /// `scope` is the workload's key, or the token's key prefix.
+    fn build_reference(&self, scope: &str) -> ImportRef {
+        let &Self { app, ref prefix, has_workload } = self;
+        let id = hash_payload(&encode_value(&(prefix, scope, has_workload)));
+        // The suffix spreads the imports of one scope over the shards, each of which has a limit.
+        let mut key_in_scope = if has_workload { scope.into() } else { format!("{scope}#{id:x}") };
+        key_in_scope.truncate(MAX_KEY_BYTES.max(scope.len()));
+        ImportRef { app, key: key_in_scope, id }
+    }
+}
+
 impl Import {
     /// Reads the import whose first record has `key` and `payload_hash`, and does not add that. Blocks.
     pub fn fetch(
         client: &Client,
-        &ImportName { app, ref prefix, has_workload }: &ImportName,
+        name @ &ImportName { app, ref prefix, has_workload }: &ImportName,
         (key, payload_hash): (&str, u64),
         is_pipe: bool,
     ) -> Result<Self, Error> {
         // The shortest permitted prefix of `key` is that of the token, so tenants share no import.
         let mut scope_bytes = if has_workload { key.len() } else { 0 };
         let (reference, status) = loop {
-            let scope = &key[..scope_bytes];
-            let id = hash_payload(&encode_value(&(prefix, scope, has_workload)));
-            // The suffix spreads the imports of one scope over the shards, each of which has a limit.
-            let mut key_in_scope =
-                if has_workload { scope.into() } else { format!("{scope}#{id:x}") };
-            key_in_scope.truncate(MAX_KEY_BYTES.max(scope_bytes));
-            let reference = ImportRef { app, key: key_in_scope, id };
+            let reference = name.build_reference(&key[..scope_bytes]);
             match block_on(client.find_import(&reference)) {
                 Err(Error::PermissionDenied(_)) if scope_bytes < key.len() => {
                     scope_bytes = key.ceil_char_boundary(scope_bytes + 1);
@@ -204,5 +210,27 @@ impl Import {
              a line was inserted, removed or moved, a workload key was changed, or this is another input; restore the \
              earlier lines and put new ones at the end, or use another --idempotency-prefix for an unrelated input"
         )
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use tailfold_protocol::cluster::locate_shard;
+
+    use super::*;
+
+    #[test]
+    fn imports_without_a_workload_are_spread_over_the_shards_within_their_scope() {
+        for scope in ["", "tenant/", &"a".repeat(MAX_KEY_BYTES - 8)] {
+            let mut import_counts = [0; 8];
+            for index in 0..800 {
+                let prefix = format!("import-{index}");
+                let name = ImportName { app: AppId::default(), prefix, has_workload: false };
+                let ImportRef { app, key, .. } = name.build_reference(scope);
+                assert!(key.starts_with(scope) && key.len() <= MAX_KEY_BYTES, "{key}");
+                import_counts[locate_shard(8, app, &key).0 as usize] += 1;
+            }
+            assert!(import_counts.iter().all(|count| *count > 50), "{import_counts:?}");
+        }
     }
 }
