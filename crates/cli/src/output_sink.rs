@@ -42,7 +42,9 @@ impl OutputSink {
         if let [program, arguments @ ..] = command {
             return Ok(Self::Command { program: program.clone(), arguments: arguments.to_vec() });
         }
-        let Some(cursor_file) = cursor_file else { return Ok(Self::Stdout) };
+        if cursor_file.is_none() {
+            return Ok(Self::Stdout);
+        }
         let stdout = File::from(io::stdout().as_fd().try_clone_to_owned()?);
         let file_type = stdout.metadata()?.file_type();
         ensure!(
