@@ -30,6 +30,8 @@ from typing import Any
 from delaying_proxy import DelayingProxy, run_proxy
 
 APP = "bench-ledger"
+# Of one of 24 shards at 80,000 inputs/s, after a long history.
+SEGMENTS_PER_DAY = 22
 ARCHIVE_TIMEOUT_S = 600
 REQUEST_TIMEOUT_S = 600
 
@@ -123,6 +125,7 @@ def list_cases(cluster: Cluster, ends: list[str], quiet_key: str) -> dict[str, C
     for count in sorted({1, (len(ends) + 1) // 2, len(ends)}):
         path = f"{quiet}/export?to={ends[count - 1]}"
         cases[f"export of {count} segments"] = partial(cluster.fetch_path, path)
+    day_end = ends[:SEGMENTS_PER_DAY][-1]
     export_path = str(cluster.directory / "export.tfx")
     return cases | {
         "explain": partial(cluster.fetch_path, f"{quiet}/explain?to={ends[-1]}&limit=10000"),
@@ -131,6 +134,9 @@ def list_cases(cluster: Cluster, ends: list[str], quiet_key: str) -> dict[str, C
         "states": partial(cluster.fetch_path, f"states?time={middle}"),
         "cli state": partial(cluster.run_command, "state", APP, quiet_key, "--time", middle),
         "cli explain": partial(cluster.run_command, "explain", APP, quiet_key, "--from", middle),
+        "cli explain of a day": partial(
+            cluster.run_command, "explain", APP, quiet_key, "--to", day_end, "--limit", "1000000"
+        ),
         "cli export": partial(
             cluster.run_command, "export", APP, quiet_key, export_path, "--force"
         ),
