@@ -5,7 +5,7 @@
 With 30 ms for each request, `export`, `verify`, `read` and `states` of three hours of one shard failed after 15 s, and a past
 state took 42 to 185 requests. There were four causes:
 
-- A final segment of 690 MB had about 300 output tables. A workload's read fetched one block of each, one after another.
+- A final segment of 690 MB had 180 to 300 output tables. A workload's read fetched one block of each, one after another.
 - The client abandoned an attempt after 3 s. Its job ran on, and the next attempt gained only what the block cache had kept.
 - A node had 8 threads for the archive.
 - A scan of all states queued 512 workloads at a shard that ran 16, so the last ones timed out before they started.
@@ -32,6 +32,10 @@ Two things failed at first:
 - **A subscription depended on the cache.** With 8 MiB, the sorted table did not fit, and each batch of 128 KiB read it again: 21,972 requests
   in 120 s, without reaching 500,000 outputs. A subscription now holds its table, and needs 567 requests and 5 s.
 
+A scan of all states still replays each workload through its own queries. Neighbors share ranges through the cache, so with the default cache it
+reads about each byte once. With 8 MiB it read 2.6 times the segment. The live p99 was 65 and 224 ms alone, and 126 and 315 ms beside two
+readers, at a load average above 100. That shows nothing, and needs a quiet machine.
+
 ## Layout
 
 An audit reads one workload for all times, and a subscription all workloads for one time. The outputs are a matrix, and
@@ -50,6 +54,8 @@ payload, and a hold can select blocks by workload, as a trim does.
 
 Snapshots are small, so one block of them would cover hundreds of workloads and lie far from most of their inputs. An open block
 therefore ends once the other tables have added 64 KiB to the file.
+
+A merge of segments from before version 5 wrote the same two files as release 0.4, by their hashes.
 
 The price:
 
