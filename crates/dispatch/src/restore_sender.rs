@@ -101,7 +101,7 @@ impl RestoreSender {
         if self.unacknowledged_bytes >= window_bytes && self.next_measurement_at <= now {
             (self.unacknowledged_bytes, self.next_measurement_at) = (0, now + MEASUREMENT_INTERVAL);
             self.send_times.retain(|connection, _| {
-                let size_bytes = context.network.get_queued_bytes(*connection);
+                let size_bytes = context.network.read_unacknowledged_bytes(*connection);
                 self.unacknowledged_bytes += size_bytes;
                 size_bytes > 0
             });

@@ -52,6 +52,11 @@ pub trait Network {
     /// Returns the bytes queued and not yet accepted by the kernel. Senders bound this value.
     fn get_queued_bytes(&self, connection: ConnectionId) -> usize;
 
+    /// Returns the queued bytes, and those in the kernel that the peer has not acknowledged. Costs a system call.
+    fn read_unacknowledged_bytes(&self, connection: ConnectionId) -> usize {
+        self.get_queued_bytes(connection)
+    }
+
     /// Returns whether `connection` has completed its handshake and is still open.
     fn is_established(&self, connection: ConnectionId) -> bool;
 

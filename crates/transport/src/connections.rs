@@ -435,6 +435,11 @@ impl Network for Connections {
         crate::tcp_info::read_segment_counts(self.connections.get(&id)?.socket.as_ref()?)
     }
 
+    fn read_unacknowledged_bytes(&self, id: ConnectionId) -> usize {
+        let socket = self.connections.get(&id).and_then(|connection| connection.socket.as_ref());
+        self.get_queued_bytes(id) + socket.map_or(0, crate::tcp_info::read_unacknowledged_bytes)
+    }
+
     fn get_queued_bytes(&self, id: ConnectionId) -> usize {
         self.connections.get(&id).map_or(0, |connection| connection.get_queued_bytes())
     }

@@ -27,6 +27,14 @@ pub(crate) fn read_segment_counts(socket: &OwnedFd) -> Option<SegmentCounts> {
     })
 }
 
+/// Returns the bytes that the kernel has accepted and the peer has not acknowledged.
+pub(crate) fn read_unacknowledged_bytes(socket: &OwnedFd) -> usize {
+    let mut size_bytes: libc::c_int = 0;
+    // SAFETY: the kernel writes one `c_int`, and nothing after a failure.
+    unsafe { libc::ioctl(socket.as_raw_fd(), libc::TIOCOUTQ, &raw mut size_bytes) };
+    size_bytes as usize
+}
+
 /// Returns the time since the peer's last segment, if the kernel is repeating data or probes that the
 /// peer has not acknowledged. A peer that only stops reading acknowledges each probe.
 pub fn measure_peer_silence(descriptor: RawFd) -> Option<Duration> {
@@ -69,6 +77,18 @@ mod tests {
     };
 
     use super::*;
+
+    #[test]
+    fn bytes_beyond_the_peers_buffer_stay_unacknowledged() -> std::io::Result<()> {
+        let listener = TcpListener::bind("127.0.0.1:0")?;
+        let mut client = TcpStream::connect(listener.local_addr()?)?;
+        let (_server, socket) = (listener.accept()?.0, OwnedFd::from(client.try_clone()?));
+        assert_eq!(read_unacknowledged_bytes(&socket), 0);
+        client.set_nonblocking(true)?;
+        let written_bytes = std::iter::from_fn(|| client.write(&[1; 1 << 16]).ok()).sum();
+        assert!((1..=written_bytes).contains(&read_unacknowledged_bytes(&socket)));
+        Ok(())
+    }
 
     #[test]
     fn counts_each_sent_segment() -> std::io::Result<()> {

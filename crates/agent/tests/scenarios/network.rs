@@ -106,6 +106,10 @@ impl Network for NodeNetwork<'_> {
         FormatVersion::LATEST
     }
 
+    fn read_unacknowledged_bytes(&self, connection: ConnectionId) -> usize {
+        self.find_peer(connection).map_or(0, |peer| self.wires.count_undelivered_bytes(peer))
+    }
+
     fn get_queued_bytes(&self, _connection: ConnectionId) -> usize {
         0
     }

@@ -71,6 +71,19 @@ fn a_download_waits_for_its_decoder() {
 }
 
 #[test]
+fn a_leader_bounds_the_chunks_that_an_agent_has_not_acknowledged() {
+    let mut cluster = start_cluster(TakeoverPolicy::LeaseOnly);
+    append_input(&mut cluster, "large");
+    cluster.wait_until(|cluster| cluster.wires.count_undelivered_bytes(to_agent(0)) > 200_000);
+    cluster.get_agent(to_agent(0)).is_frozen = true;
+    cluster.run_idle(50);
+    let size_bytes = cluster.wires.count_undelivered_bytes(to_agent(0));
+    assert!((2 << 20..5 << 19).contains(&size_bytes), "{size_bytes}");
+    cluster.get_agent(to_agent(0)).is_frozen = false;
+    cluster.finish_outputs();
+}
+
+#[test]
 fn a_standby_is_restored_within_the_bulk_budget_until_it_becomes_the_owner() {
     let mut cluster = start_cluster(TakeoverPolicy::StandbysForAll);
     append_input(&mut cluster, "large");

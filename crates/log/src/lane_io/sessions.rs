@@ -197,6 +197,10 @@ impl Network for ServiceNetwork<'_> {
         self.network.get_queued_bytes(connection)
     }
 
+    fn read_unacknowledged_bytes(&self, connection: ConnectionId) -> usize {
+        self.network.read_unacknowledged_bytes(connection)
+    }
+
     fn get_received_bytes(&self, connection: ConnectionId) -> u64 {
         self.network.get_received_bytes(connection)
     }
