@@ -6,8 +6,6 @@
 //! The accounted sizes are estimates, because a guest touches only a part of its memory. The free
 //! memory is therefore measured: it is the budget less the process's resident size.
 
-mod owned_states;
-
 use std::time::Duration;
 
 use tailfold_protocol::{
@@ -16,7 +14,6 @@ use tailfold_protocol::{
     memory::{MemoryBudget, MemoryCharge},
 };
 
-use self::owned_states::OwnedStates;
 use crate::{application_table::ApplicationTable, priority::Priority, utilization::summarize_use};
 
 /// An application loses idle instances while it holds more than this many times the free memory.
@@ -43,8 +40,6 @@ pub struct Footprint {
     pub instance_bytes: usize,
     /// The part of `instance_bytes` that a restore has yet to write.
     pub unallocated_bytes: usize,
-    /// Equals `instance_bytes` for an owner that stores deltas, and is otherwise 0.
-    pub tracked_bytes: usize,
     /// For a restore that has not created its instance.
     pub restore_bytes: usize,
     pub input_bytes: usize,
@@ -76,7 +71,6 @@ pub struct MemoryAccounts {
     total_bytes: usize,
     /// Of all applications. They count like resident bytes.
     unallocated_bytes: usize,
-    owned_states: OwnedStates,
     instance_count: usize,
     /// The growth of instances since the last sample of the resident size.
     unsampled_bytes: usize,
@@ -95,7 +89,6 @@ impl MemoryAccounts {
             footprints,
             total_bytes,
             unallocated_bytes: 0,
-            owned_states: OwnedStates::default(),
             instance_count: 0,
             unsampled_bytes: 0,
             victim_bytes: 0,
@@ -149,7 +142,6 @@ impl MemoryAccounts {
         sum.input_bytes = sum.input_bytes + new.input_bytes - old.input_bytes;
         self.unallocated_bytes =
             self.unallocated_bytes + new.unallocated_bytes - old.unallocated_bytes;
-        self.owned_states.replace_state(old.tracked_bytes, new.tracked_bytes);
         let growth_bytes = new.instance_bytes.saturating_sub(old.instance_bytes);
         self.unsampled_bytes = self.unsampled_bytes.saturating_add(growth_bytes);
         self.instance_count += usize::from(new.instance_bytes > 0);
@@ -171,12 +163,6 @@ impl MemoryAccounts {
     pub fn get_budget_bytes(&self) -> usize {
         (self.process.as_ref())
             .map_or(self.max_limit_bytes, |process| process.budget.get_limit_bytes())
-    }
-
-    /// Returns whether an owned state of `tracked_bytes` needs a standby beside the agent's other ones.
-    pub fn needs_standby(&self, tracked_bytes: usize) -> bool {
-        self.owned_states
-            .needs_standby(tracked_bytes, self.get_budget_bytes().min(self.max_limit_bytes))
     }
 
     pub fn count_instances(&self) -> usize {

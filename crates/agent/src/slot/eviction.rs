@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use tailfold_protocol::{AppId, InputOffset, agent::Notice};
+use tailfold_protocol::{AppId, InputOffset};
 
 use super::{InstanceState, Residency, Slot};
 use crate::{
@@ -126,21 +126,10 @@ impl Slot {
         );
         usage.result_bytes = usage.result_bytes + result_bytes - self.accounted_result_bytes;
         self.accounted_result_bytes = result_bytes;
-        let is_tracked = match &self.instance {
-            InstanceState::Present(instance) => instance.workload.is_tracking(),
-            _ => self.footprint.tracked_bytes > 0,
-        };
-        let tracked_bytes = if is_tracked && self.is_owner() { instance_bytes } else { 0 };
         // A long chain of deltas must not displace the inputs of other workloads.
         let slot_bytes = SLOT_BYTES + self.deltas.get_size_bytes();
-        let footprint = Footprint {
-            slot_bytes,
-            instance_bytes,
-            unallocated_bytes,
-            tracked_bytes,
-            restore_bytes,
-            input_bytes,
-        };
+        let footprint =
+            Footprint { slot_bytes, instance_bytes, unallocated_bytes, restore_bytes, input_bytes };
         if footprint != self.footprint {
             usage.input_bytes = usage.input_bytes + input_bytes - self.footprint.input_bytes;
             scope.host.memory.replace_footprint(self.app, self.footprint, footprint);
@@ -164,13 +153,6 @@ impl Slot {
         }
         if self.deltas.is_standby_suspended && self.is_ready_standby() {
             return true;
-        }
-        if !self.has_requested_standby
-            && self.footprint.tracked_bytes > 0
-            && scope.host.memory.needs_standby(self.footprint.tracked_bytes)
-        {
-            self.has_requested_standby = true;
-            scope.port.push_notice(Notice::StandbyNeeded(self.index));
         }
         // Evicting an application's only instance would repeat its restore for every input.
         let is_forced = pressure == Pressure::EvictsBusy

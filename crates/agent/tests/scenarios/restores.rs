@@ -139,19 +139,6 @@ fn count_standbys(cluster: &mut Cluster, keys: &[String]) -> usize {
 }
 
 #[test]
-fn states_get_standbys_for_their_total_size_if_the_memory_allows() {
-    for (max_instance_bytes, workload_count, expected_count) in
-        [(1 << 30, 10, 0), (1 << 30, 50, 50), (80 << 20, 50, 0)]
-    {
-        let (mut cluster, keys) = start_cluster_with_deltas(
-            AgentConfig { max_instance_bytes, ..AgentConfig::default() },
-            workload_count,
-        );
-        assert_eq!(count_standbys(&mut cluster, &keys), expected_count);
-    }
-}
-
-#[test]
 fn standbys_without_memory_are_not_restored_again_for_each_input() {
     let agent_config = AgentConfig {
         max_instance_bytes: 48 << 20,
