@@ -47,7 +47,7 @@ One agent took over 100,000 workloads with 1 MB of constants and one changed pag
 - **Decoding in the queue of the folds.** A restore then gets what the running workloads leave, which on a saturated agent is one job of 2 ms for each
   round of their 10 ms jobs. That probably caused the stalls of 2.5 to 5.3 s above. Its own tier lets the kernel give it a share.
 - **Standbys for an agent's total size.** The largest states got one until the others had 24 MiB, within half of the memory. Commit 7b2ec0a9 has it.
-  The fleet's agents needed 50% to 90% more memory, and the shares on time were no better: 90.4, 99.1 and 91.6% after the kills, and 96.5, 91.7 and 94.8%
+  The fleet's agents needed 41% to 94% more memory, and the shares on time were no better: 90.4, 99.1 and 91.6% after the kills, and 96.5, 91.7 and 94.8%
   after the freeze. A standby takes over wherever its hash has put it, while a substitute is drawn by room, which is the likely cause.
   It could still pay where the log nodes' links are the limit, once standbys are placed by room.
 
