@@ -15,19 +15,24 @@ from pathlib import Path
 ROOT = Path(__file__).resolve().parents[1]
 TARGET_DIRECTORY = Path(os.environ.get("CARGO_TARGET_DIR", ROOT / "target")).resolve()
 WORKSPACE = TARGET_DIRECTORY / "planted-delta-bugs"
+# Cargo's lock on the shared directory would block the other checks.
+BUILD_DIRECTORY = WORKSPACE / "target"
 SEED_COUNT = 300
+UNSCANNED_MISS = "miss-a-store-before-a-takeover"
 
 
 @dataclass(frozen=True)
 class Bug:
     """`replacement` replaces the only occurrence of `original` in `file`. In it, IS_PLANTED is
-    whether this bug is selected. A seed of the simulator's `variant` must then fail."""
+    whether this bug is selected. A seed of the simulator's `variant` must then fail with `message`.
+    A bug can have several parts with one name."""
 
     name: str
     file: str
     original: str
     replacement: str
     variant: str = "plain"
+    message: str = "States: "
 
 
 BUGS = [
@@ -83,6 +88,28 @@ BUGS = [
         "if !IS_PLANTED { self.stop_tracking(); }",
         "releases",
     ),
+    # No output depends on this word. Without the simulator's own comparisons, only a new owner's
+    # refold can fail a seed, because an owner whose scan finds the store repairs the deltas.
+    *(
+        Bug(UNSCANNED_MISS, file, original, replacement, message="States: a refold has paused")
+        for file, original, replacement in [
+            (
+                "runtime/src/delta.rs",
+                "self.record_page(page, (",
+                "if IS_PLANTED && page == 1 { return true; } self.record_page(page, (",
+            ),
+            (
+                "sim/src/check/states.rs",
+                "monitor.violation.take());",
+                "monitor.violation.take()).filter(|_| !IS_PLANTED);",
+            ),
+            (
+                "sim/src/verification/histories.rs",
+                "delta.applies_at(offset))",
+                "delta.applies_at(offset) && !IS_PLANTED)",
+            ),
+        ]
+    ),
 ]
 
 
@@ -108,21 +135,31 @@ def create_workspace() -> None:
         )
 
 
+def build_simulator() -> None:
+    """Reuses the dependencies of `cargo test --workspace`, which have the same features."""
+    for name, copy_file in [
+        ("deps", os.link),
+        ("build", shutil.copy2),
+        (".fingerprint", shutil.copy2),
+    ]:
+        if (source := TARGET_DIRECTORY / "debug" / name).exists():
+            target = BUILD_DIRECTORY / "debug" / name
+            ignored = shutil.ignore_patterns("*tailfold*", "*.o")
+            shutil.copytree(source, target, ignore=ignored, copy_function=copy_file)
+    command = "cargo test --offline --quiet --workspace --no-run --test simulation"
+    environment = os.environ | {"CARGO_TARGET_DIR": str(BUILD_DIRECTORY)}
+    subprocess.run(command.split(), cwd=WORKSPACE, env=environment, check=True)
+
+
 def run_simulator(bug_name: str, variant: str, seed_count: int) -> list[str]:
     """Returns the line of each failed seed."""
     command = [
-        *("cargo", "run", "--offline", "--quiet", "--package", "tailfold-sim", "--"),
-        *("--variant", variant, "--count", str(seed_count), "--max-failures", "1"),
+        str(BUILD_DIRECTORY / "debug/tailfold-sim"),
+        *("--variant", variant, "--count", str(seed_count)),
+        *("--max-failures", "1", "--threads", "2"),
     ]
-    environment = os.environ | {"CARGO_TARGET_DIR": str(TARGET_DIRECTORY)}
-    result = subprocess.run(
-        command,
-        cwd=WORKSPACE,
-        env=environment | {"PLANTED_BUG": bug_name},
-        capture_output=True,
-        text=True,
-        check=False,
-    )
+    environment = os.environ | {"PLANTED_BUG": bug_name}
+    result = subprocess.run(command, env=environment, capture_output=True, text=True, check=False)
     if "seeds passed" not in result.stdout:
         sys.exit(result.stdout + result.stderr)
     return [line for line in result.stdout.splitlines() if " failed: " in line]
@@ -130,12 +167,13 @@ def run_simulator(bug_name: str, variant: str, seed_count: int) -> list[str]:
 
 def main() -> None:
     create_workspace()
+    build_simulator()
     if failures := run_simulator("", "plain", 16):
         sys.exit(f"a seed fails without a bug: {failures[0]}")
     missed_bugs = []
-    for bug in BUGS:
+    for bug in {bug.name: bug for bug in BUGS}.values():
         failures = run_simulator(bug.name, bug.variant, SEED_COUNT)
-        caught = [line for line in failures if " failed: States: " in line]
+        caught = [line for line in failures if f" failed: {bug.message}" in line]
         print(f"{bug.name}: {caught[0][:100] if caught else f'MISSED {failures}'}", flush=True)
         if not caught:
             missed_bugs.append(bug.name)

@@ -22,6 +22,7 @@ use crate::{
     instance::{FoldCost, WorkloadInstance},
     loop_time::LoopTime,
     memory::MemoryAccounts,
+    refold::{RefoldJobResult, Refolder},
     schedule::ReplayBudget,
     utilization::FoldTimeMeter,
 };
@@ -30,6 +31,7 @@ use crate::{
 pub enum Completion {
     Compiled { key: Digest, result: Result<Program, RuntimeError> },
     Workload { shard: GroupId, workload: WorkloadIndex, result: JobResult },
+    Refolded(RefoldJobResult),
 }
 
 /// What a job of the guest pool returns to its slot.
@@ -79,6 +81,7 @@ pub struct Host {
     pub guest_pool: GuestPool,
     pub memory: MemoryAccounts,
     pub replay_budget: ReplayBudget,
+    pub refolder: Refolder,
     /// For [`crate::large_steps::LargeSteps`].
     pub step_windows: tailfold_flow_control::ApplicationWindows,
     /// Wait for [`Self::free_instances`].
@@ -128,6 +131,7 @@ impl Host {
             guest_pool: GuestPool::new(config.guest_thread_count),
             memory: MemoryAccounts::new(config.max_instance_bytes as usize),
             replay_budget: ReplayBudget::default(),
+            refolder: Refolder::default(),
             step_windows: Default::default(),
             discarded_instances: Vec::new(),
             runtime,

@@ -23,8 +23,8 @@ const REJECTION_NS: u64 = 20_000;
 /// The gas that a guest uses in a microsecond, as in [`ReplayCost::estimate_duration`].
 pub const GAS_PER_US: u64 = 5000;
 
-/// A smaller state mostly fits the caches, and its snapshots are frequent despite a wrong estimate.
-const MIN_MEASURED_MEMORY_BYTES: usize = 4 << 20;
+/// A smaller state fits the caches, and its snapshots are frequent despite a wrong estimate.
+const MIN_MEASURED_MEMORY_BYTES: usize = 1 << 20;
 /// One in this many transactions outside a task is measured, because the clock is a system call.
 const SAMPLE_INTERVAL: u32 = 64;
 

@@ -26,6 +26,7 @@ mod node;
 mod port;
 mod preloader;
 mod priority;
+mod refold;
 mod schedule;
 mod scope;
 mod shard;

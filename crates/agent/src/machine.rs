@@ -215,6 +215,7 @@ impl Agent {
                         self.shards.values_mut().for_each(Shard::handle_compilation);
                     }
                 }
+                Completion::Refolded(result) => self.host.handle_refold_result(now, result),
                 Completion::Workload { shard, workload, result } => {
                     if let JobResult::Returned { request, .. } = result {
                         self.host.guest_pool.record_end(now, request);
@@ -314,7 +315,7 @@ impl Agent {
         let memory_bytes: Vec<_> = self.host.memory.list_application_bytes().collect();
         for shard in self.shards.values_mut() {
             shard.port.report.application_memory_bytes = Some(memory_bytes.clone());
-            shard.release_resources(network);
+            shard.release_resources(&self.host, network);
         }
         metrics::gauge!("tailfold_agent_instances").set(self.host.memory.count_instances() as f64);
         metrics::gauge!("tailfold_memory_used_bytes").set(self.get_used_memory_bytes() as f64);

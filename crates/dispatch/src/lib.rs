@@ -99,6 +99,7 @@ pub trait AgentProposals {
         deployment: DeploymentId,
         reason: String,
     );
+    fn report_wrong_state(&mut self, workload: WorkloadIndex);
     fn set_placement(&mut self, placement: Placement);
 
     /// Returns the size of the steps and snapshot parts that are not yet proposed.
@@ -358,6 +359,11 @@ impl Dispatcher {
                 Notice::AssignmentNeeded(workload) => self.router.mark_feed_stale(workload, index),
                 Notice::InvalidModule { workload, revision, deployment, reason } => {
                     shard.proposals.report_invalid_module(workload, revision, deployment, reason);
+                }
+                Notice::WrongState(workload) => {
+                    if shard.state.active_version >= FormatVersion::V5 {
+                        shard.proposals.report_wrong_state(workload);
+                    }
                 }
                 Notice::Utilization(utilization) => {
                     channel.utilization = utilization;

@@ -40,7 +40,7 @@ impl Pause {
     }
 }
 
-/// A newer deployment ends a pause of any cause but `Operator` and `Restore`.
+/// A newer deployment ends a pause of any cause but `Operator`, `Restore` and `WrongState`.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum PauseCause {
     Operator,
@@ -72,6 +72,8 @@ pub enum PauseCause {
     Restore,
     /// The workload answers messages with more messages, whose backlog does not drain.
     MessageLoop,
+    /// After a takeover, the workload continued from deltas that lacked a store.
+    WrongState,
 }
 
 impl PauseCause {
@@ -80,6 +82,7 @@ impl PauseCause {
             Self::Operator => "operator",
             Self::Restore => "restore",
             Self::MessageLoop => "message_loop",
+            Self::WrongState => "wrong_state",
             Self::Fault { kind, .. } => kind.as_str(),
             Self::Migration { .. } => "migration",
             Self::Module { .. } => "module",
@@ -99,6 +102,9 @@ impl fmt::Display for PauseCause {
             Self::Operator => formatter.write_str("an operator paused it"),
             Self::Restore => formatter
                 .write_str("the cluster was restored and waits for `tailfold resume --all`"),
+            Self::WrongState => formatter.write_str(
+                "it continued from a stored state that differs from the result of its inputs",
+            ),
             Self::MessageLoop => formatter.write_str(
                 "it sends several messages for one that it receives, and their backlog does not drain",
             ),

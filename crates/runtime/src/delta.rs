@@ -2,7 +2,8 @@
 //!
 //! The undo log names the changed words. A checksum of each page follows the same changes, and a scan
 //! compares it with the real memory, which finds a store that the log has missed. A delta carries the
-//! sum of these checksums, so that its reader notices a wrong result.
+//! sum of these checksums, so that its reader notices a wrong result, and names the inputs that no scan
+//! has covered yet.
 //!
 //! # Invariants
 //!
@@ -21,6 +22,7 @@ use tailfold_protocol::{
 use crate::{
     PAGE_BYTES, PendingTimers, RuntimeError, WASM_PAGE_BYTES, instance::Instance,
     migration::compute_max_memory_bytes, region::ZERO_PAGE, timers::TimerChanges, undo::UndoLog,
+    unverified::OffsetRanges,
 };
 
 const WORD_BYTES: usize = 8;
@@ -29,6 +31,8 @@ const WORDS_PER_PAGE: usize = PAGE_BYTES / WORD_BYTES;
 const RUN_HEADER_BYTES: usize = 7;
 /// The largest encoding of a changed timer.
 const TIMER_BYTES: usize = 48;
+/// A page with its initial content is mostly shared, and therefore in the processor's caches.
+const UNCHANGED_PAGE_COST_BYTES: usize = PAGE_BYTES / 4;
 
 /// One bit for each word of a page.
 type WordMask = [u64; WORDS_PER_PAGE / 64];
@@ -37,14 +41,23 @@ type WordMask = [u64; WORDS_PER_PAGE / 64];
 #[derive(Serialize, Deserialize)]
 struct Changes<'a> {
     wasm_page_count: u32,
-    /// The low bytes of the sum of all page checksums, once the writer has scanned every page.
-    checksum: Option<[u8; 4]>,
+    /// Present once the writer has scanned every page.
+    evidence: Option<Evidence>,
     /// `None` stands for the initial values.
     globals: Option<Vec<u128>>,
     timers: TimerChanges,
     /// Concatenated [`Run`] encodings.
     #[serde(with = "serde_bytes")]
     runs: &'a [u8],
+}
+
+/// What the writer of a delta knows about the memory at its end.
+#[derive(Serialize, Deserialize)]
+struct Evidence {
+    /// The low bytes of the sum of all page checksums.
+    checksum: [u8; 4],
+    /// The inputs whose stores that sum can lack, as [`OffsetRanges::to_distances`] returns them.
+    unverified: Vec<[u64; 2]>,
 }
 
 /// Consecutive words of one page.
@@ -102,6 +115,12 @@ fn compute_checksum(first_index: usize, content: &[u8], initial: &[u8]) -> u64 {
     sum_differences(first_index, pairs.map(|(word, initial)| word ^ initial))
 }
 
+/// Returns `None` for a page with its initial content, whose checksum is 0.
+fn scan_page(instance: &Instance, page: usize) -> Option<u64> {
+    let initial = instance.get_program().get_initial_memory().get_page(page);
+    Some(compute_checksum(page * WORDS_PER_PAGE, &instance.read_changed_page(page)?, initial))
+}
+
 /// The checksums of a memory's first pages, and their sum.
 #[derive(Default)]
 pub(crate) struct PageChecksums {
@@ -127,6 +146,19 @@ impl PageChecksums {
         }
     }
 
+    /// Computes the checksums that are unknown, and returns the sum of all.
+    pub fn scan_remainder(&mut self, instance: &Instance) -> u64 {
+        for page in self.by_page.len()..instance.get_memory_bytes() / PAGE_BYTES {
+            self.push_checksum(scan_page(instance, page).unwrap_or(0));
+        }
+        self.sum
+    }
+
+    fn push_checksum(&mut self, checksum: u64) {
+        self.by_page.push(checksum);
+        self.sum = self.sum.wrapping_add(checksum);
+    }
+
     fn record_growth(&mut self, old_bytes: usize, new_bytes: usize) {
         if self.by_page.len() == old_bytes / PAGE_BYTES {
             self.by_page.resize(new_bytes / PAGE_BYTES, 0);
@@ -146,12 +178,25 @@ pub(crate) struct ChangeTracker {
     run_count: usize,
     page_checksums: PageChecksums,
     next_scanned_page: usize,
+    /// The offset at which the current pass of the scan began.
+    pass_start: InputOffset,
+    /// The checksums show every store that this instance folded before this offset.
+    scanned_through: InputOffset,
 }
 
 impl ChangeTracker {
     pub fn new(start: InputOffset, page_checksums: PageChecksums) -> Self {
         let (changed_words, word_count, run_count, next_scanned_page) = Default::default();
-        Self { start, changed_words, word_count, run_count, page_checksums, next_scanned_page }
+        Self {
+            start,
+            changed_words,
+            word_count,
+            run_count,
+            page_checksums,
+            next_scanned_page,
+            pass_start: start,
+            scanned_through: start,
+        }
     }
 
     pub fn get_start(&self) -> InputOffset {
@@ -211,19 +256,24 @@ impl ChangeTracker {
     }
 
     /// Compares about `budget_bytes` of the memory with their checksums, from where the last call
-    /// stopped. The first pass computes those that are unknown.
+    /// stopped. The first pass computes those that are unknown, and leaves the comparison to the readers of
+    /// later deltas. The inputs below `offset` are folded.
     pub fn verify_pages(
         &mut self,
         instance: &Instance,
-        budget_bytes: usize,
+        offset: InputOffset,
+        mut budget_bytes: usize,
     ) -> Result<(), RuntimeError> {
         let page_count = instance.get_memory_bytes() / PAGE_BYTES;
-        for _ in 0..budget_bytes.div_ceil(PAGE_BYTES).min(page_count) {
-            let page = self.next_scanned_page % page_count;
-            self.next_scanned_page = page + 1;
-            let initial = instance.get_program().get_initial_memory().get_page(page);
-            let actual = (instance.read_changed_page(page))
-                .map_or(0, |content| compute_checksum(page * WORDS_PER_PAGE, &content, initial));
+        for _ in 0..page_count {
+            if budget_bytes == 0 {
+                return Ok(());
+            }
+            let page = self.next_scanned_page;
+            let checksum = scan_page(instance, page);
+            let cost_bytes = checksum.map_or(UNCHANGED_PAGE_COST_BYTES, |_| PAGE_BYTES);
+            budget_bytes = budget_bytes.saturating_sub(cost_bytes);
+            let actual = checksum.unwrap_or(0);
             match self.page_checksums.by_page.get(page) {
                 Some(&expected) if expected != actual => {
                     return Err(RuntimeError::InvalidDelta(format!(
@@ -231,12 +281,17 @@ impl ChangeTracker {
                     )));
                 }
                 Some(_) => {}
-                None => {
-                    self.page_checksums.by_page.push(0);
-                    self.page_checksums.replace_part(page, 0, actual);
-                }
+                None => self.page_checksums.push_checksum(actual),
+            }
+            if page == 0 {
+                self.pass_start = offset;
+            }
+            self.next_scanned_page = (page + 1) % page_count;
+            if self.next_scanned_page == 0 {
+                self.scanned_through = self.scanned_through.max(self.pass_start);
             }
         }
+        self.scanned_through = self.scanned_through.max(offset);
         Ok(())
     }
 
@@ -245,12 +300,14 @@ impl ChangeTracker {
         self.changed_words.clear();
     }
 
-    /// Encodes the changes, and starts the next delta at `end`.
+    /// Encodes the changes, and starts the next delta at `end`. `unverified` are the ranges that the
+    /// instance has inherited from applied deltas.
     pub fn take_changes(
         &mut self,
         instance: &Instance,
         timers: &mut PendingTimers,
         end: InputOffset,
+        mut unverified: OffsetRanges,
     ) -> Vec<u8> {
         let (program, memory_bytes) = (instance.get_program(), instance.get_memory_bytes());
         let (mut runs, mut previous_end) =
@@ -273,9 +330,12 @@ impl ChangeTracker {
         }
         self.restart_at(end);
         let globals = instance.get_globals();
+        unverified.push_range(self.scanned_through..end);
+        let evidence = (self.page_checksums.find_total(memory_bytes))
+            .map(|checksum| Evidence { checksum, unverified: unverified.to_distances(end) });
         encode_stored(&Changes {
             wasm_page_count: (memory_bytes / WASM_PAGE_BYTES) as u32,
-            checksum: self.page_checksums.find_total(memory_bytes),
+            evidence,
             globals: (globals != program.get_initial_globals()).then(|| globals.to_vec()),
             timers: timers.take_changes(),
             runs: &runs,
@@ -302,14 +362,16 @@ impl ChangeTracker {
         self.start = self.start.min(start);
     }
 
-    /// Applies a delta that ends at `end`. After an error the instance must be discarded.
+    /// Applies a delta that ends at `end`. Returns the checksum of the memory, and the writer's unverified
+    /// ranges if the memory equals the writer's. After an error the instance must be discarded.
     pub fn apply_changes(
         &mut self,
         (instance, timers): (&mut Instance, &mut PendingTimers),
         encoded: &[u8],
         end: InputOffset,
-    ) -> Result<(), RuntimeError> {
+    ) -> Result<(u64, Option<OffsetRanges>), RuntimeError> {
         let (changes, program) = (Changes::decode(encoded)?, instance.get_program().clone());
+        self.page_checksums.scan_remainder(instance);
         let (old_bytes, memory_bytes) =
             (instance.get_memory_bytes(), changes.wasm_page_count as usize * WASM_PAGE_BYTES);
         let max_bytes = compute_max_memory_bytes(&program.get_deployment().limits);
@@ -338,13 +400,18 @@ impl ChangeTracker {
             .set_globals(changes.globals.as_deref().unwrap_or(program.get_initial_globals()))?;
         timers.apply_changes(changes.timers);
         self.restart_at(end);
-        match (changes.checksum, self.page_checksums.find_total(memory_bytes)) {
-            (Some(expected), Some(actual)) if expected != actual => {
-                Err(RuntimeError::InvalidDelta(format!(
-                    "end={end}, expected_checksum={expected:02x?}, actual_checksum={actual:02x?}"
-                )))
-            }
-            _ => Ok(()),
+        (self.next_scanned_page, self.scanned_through) = (0, end);
+        let sum = self.page_checksums.sum;
+        let Some(Evidence { checksum: expected, unverified }) = changes.evidence else {
+            return Ok((sum, None));
+        };
+        let actual = (sum as u32).to_le_bytes();
+        match OffsetRanges::from_distances(&unverified, end) {
+            Some(ranges) if actual == expected => Ok((sum, Some(ranges))),
+            _ => Err(RuntimeError::InvalidDelta(format!(
+                "end={end}, expected_checksum={expected:02x?}, actual_checksum={actual:02x?}, \
+                 unverified={unverified:?}"
+            ))),
         }
     }
 }

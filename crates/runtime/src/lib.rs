@@ -32,6 +32,7 @@ mod snapshot;
 mod sparse;
 mod timers;
 mod undo;
+mod unverified;
 mod workload;
 
 pub use monitor::{CallMonitor, check_monitor, run_monitored};
@@ -45,6 +46,7 @@ pub use crate::{
     program::Program,
     snapshot::{CapturedSnapshot, EncodedSnapshot, SnapshotDecoder},
     timers::{DueTimer, PendingTimers},
+    unverified::{OffsetRanges, UnverifiedTail},
     workload::{InputOutcome, ReplayCost, Workload},
 };
 

@@ -60,6 +60,7 @@ pub struct Workload {
     query_gas: u64,
     capture: Option<Box<Capture>>,
     tracker: Option<Box<ChangeTracker>>,
+    unverified_tail: Option<Box<crate::UnverifiedTail>>,
     /// The memory that had its initial content at the last snapshot, or at the instance's creation.
     unchanged_bytes: usize,
     fault_detail: Option<Box<str>>,
@@ -112,6 +113,7 @@ impl Workload {
         Self {
             unchanged_bytes: instance.get_program().get_initial_memory_bytes(),
             tracker: None,
+            unverified_tail: None,
             instance,
             position,
             replay_cost,

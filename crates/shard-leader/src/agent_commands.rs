@@ -48,6 +48,10 @@ impl AgentProposals for AgentCommands<'_> {
         });
     }
 
+    fn report_wrong_state(&mut self, workload: WorkloadIndex) {
+        self.proposals.push_command(Command::PauseWrongState { workload });
+    }
+
     fn set_placement(&mut self, placement: Placement) {
         self.proposals.push_command(Command::SetPlacement(placement));
     }

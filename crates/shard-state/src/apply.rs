@@ -194,6 +194,7 @@ impl ShardState {
                 Command::PauseLoop { workload, revision } => {
                     self.halt_revision((workload, revision), PauseCause::MessageLoop, observer);
                 }
+                Command::PauseWrongState { workload } => self.pause_wrong_state(workload, observer),
                 Command::Redrive(redrive) => {
                     let result = self.apply_redrive(&redrive, store, observer);
                     observer.handle_result(CommandResult::Redriven(result));

@@ -167,6 +167,10 @@ pub enum Command {
         horizon_start: Timestamp,
         end: tailfold_protocol::OutputSequence,
     },
+    /// An agent has refolded deltas from which `workload` continued, with another result.
+    PauseWrongState {
+        workload: WorkloadIndex,
+    },
 }
 
 impl Command {

@@ -97,6 +97,13 @@ impl Workload {
         }
     }
 
+    pub(crate) fn distrust_deltas(&mut self) {
+        if let Some(chain) = &mut self.snapshots.delta_chain {
+            chain.distrust_deltas();
+            chain.link_snapshot(self.snapshots.latest_offset);
+        }
+    }
+
     fn update_chain(&mut self, step: &Step<'_>, store: &mut GroupStore) {
         let (delta, snapshots) = (self.find_delta(step), &mut *self.snapshots);
         let chain = snapshots.delta_chain.get_or_insert_default();

@@ -122,6 +122,7 @@ impl SpeculativeInputs {
             | Command::RecordImport { .. }
             | Command::ExpireOutputs { .. }
             | Command::PauseLoop { .. }
+            | Command::PauseWrongState { .. }
             | Command::RemoveMessages { .. }
             | Command::SetDirectory { .. }
             | Command::SetPlacement(_) => {}

@@ -151,6 +151,7 @@ impl Simulation {
                     && !has_reserve(find_version(deployment))
                     && !deployments[deployment.0 as usize - 1].allows_state_change
             }
+            PauseCause::WrongState => fail!(States, "a refold has paused {info:?}"),
             PauseCause::Module { .. } => fail!(Liveness, "a valid module paused {info:?}"),
         };
         ensure!(has_cause, Liveness, "workload {workload} is paused without a cause: {info:?}");

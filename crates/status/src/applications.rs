@@ -113,7 +113,7 @@ impl From<UndeliveredMessage> for UndeliveredReport {
 #[derive(Debug, Serialize, ToSchema)]
 pub struct PauseReport {
     pub offset: u64,
-    /// `operator`, `restore`, `limit`, `trap`, `panic`, `migration`, `state_change`, `module` or `message_loop`.
+    /// `operator`, `restore`, `limit`, `trap`, `panic`, `migration`, `state_change`, `module`, `message_loop` or `wrong_state`.
     pub cause: &'static str,
     pub reason: String,
     pub paused_at: String,
@@ -233,6 +233,10 @@ pub(super) fn diagnose_pause(app: &str, info: &WorkloadInfo) -> Option<Problem> 
     let action = match cause {
         PauseCause::Restore => RESUME_ACTION.into(),
         PauseCause::Operator => format!("Run `tailfold resume {app} {key}`."),
+        PauseCause::WrongState => format!(
+            "This is a defect of Tailfold: please report it. `tailfold verify {app} {key}` shows whether \
+             an output is wrong. If none is, run `tailfold resume {app} {key}`."
+        ),
         PauseCause::MessageLoop => format!(
             "Deploy a module that ends the loop, which then processes the waiting messages. If the \
              messages end by themselves, run `tailfold resume {app}`."

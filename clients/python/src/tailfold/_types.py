@@ -89,6 +89,7 @@ class Pause(NamedTuple):
         "state_change",
         "module",
         "message_loop",
+        "wrong_state",
     ]
     reason: str
 

@@ -42,6 +42,8 @@ pub(super) struct DeltaState {
     /// Whether the last step of another agent is covered by a delta, or will be.
     is_owner_tracking: bool,
     pub is_distrusted: bool,
+    /// The result of a refold, until the instance is back from its job.
+    pub confirmed_offset: Option<InputOffset>,
     /// Whether a standby that applied deltas was evicted for lack of memory.
     pub is_standby_suspended: bool,
     /// The leader's requests for a snapshot are answered by the last one until this time.
@@ -55,7 +57,7 @@ impl DeltaState {
     }
 
     pub fn clear_queue(&mut self) {
-        (self.queue, self.is_owner_tracking) = (None, false);
+        (self.queue, self.is_owner_tracking, self.confirmed_offset) = (None, false, None);
     }
 
     /// Removes the runs from `offset` that one job applies, and returns them with their end.
@@ -163,7 +165,7 @@ impl Slot {
         self.handle_failure(scope, error);
     }
 
-    fn distrust_deltas(&mut self, scope: &mut Scope<'_>) {
+    pub(super) fn distrust_deltas(&mut self, scope: &mut Scope<'_>) {
         scope.host.metrics.divergences.increment(1);
         self.deltas.clear_queue();
         self.deltas.is_distrusted = true;

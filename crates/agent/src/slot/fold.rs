@@ -39,7 +39,7 @@ const REDUCED_ALLOWANCE_DIVISOR: u64 = 16;
 const JOB_GROWTH_BYTES: usize = 1 << 20;
 /// The memory of a migration and its check, as a multiple of the instance's. A hash set of integers needs the
 /// most, because each element is paired with its counterpart. See journal/migration-check.md.
-const MIGRATION_COPY_COUNT: usize = 16;
+pub const MIGRATION_COPY_COUNT: usize = 16;
 
 impl Slot {
     /// Returns whether the input was folded at once.

@@ -2,7 +2,8 @@
 //!
 //! This module tracks the committed position and sends steps. `fold` advances the instance, `job`
 //! lends it to another thread, `restore` obtains it and its missing inputs, `snapshot` captures it,
-//! `delta` stores and applies its changes, `query` reads it, and `eviction` frees it.
+//! `delta` stores and applies its changes, `refold` has them verified, `query` reads it, and `eviction`
+//! frees it.
 //!
 //! # Invariants
 //!
@@ -18,6 +19,7 @@ mod fold;
 mod job;
 mod query;
 mod queue_flags;
+mod refold;
 mod restore;
 mod revision;
 mod run;
@@ -39,6 +41,7 @@ use tailfold_protocol::{
 
 use self::{delta::DeltaState, restore::Restore, snapshot::SnapshotState};
 pub use self::{
+    fold::MIGRATION_COPY_COUNT,
     query::send_reply,
     queue_flags::{Queue, QueueFlags, WakeCondition},
 };
@@ -259,6 +262,7 @@ impl Slot {
         (self.role, self.used_at, self.inputs) = (None, scope.now, InputQueue::default());
         self.deltas.clear_queue();
         self.cancel_snapshot();
+        scope.host.cancel_refold((scope.port.shard, self.index));
         self.account_bytes(scope);
     }
 
@@ -383,6 +387,7 @@ impl Slot {
             self.verify_position(scope);
         }
         if self.role.is_some() {
+            self.plan_refold(scope);
             self.plan_delta(scope);
             self.plan_snapshot(scope);
         }

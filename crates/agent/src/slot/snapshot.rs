@@ -24,7 +24,7 @@ use tailfold_protocol::{
 };
 use tailfold_runtime::{CapturedSnapshot, EncodedSnapshot};
 
-use super::{InstanceState, Slot, WakeCondition};
+use super::{InstanceState, Slot, WakeCondition, refold::is_awaiting_refold};
 use crate::{
     charge::Charge,
     host::{Completion, JobResult},
@@ -245,11 +245,13 @@ impl Slot {
             };
             let is_urgent =
                 !scope.port.are_deltas_enabled || scope.host.replay_budget.is_debt_excessive();
-            let admission = (!is_busy)
+            // A snapshot of a wrong state would outlive the deltas that it came from.
+            let is_unverified = !is_urgent && is_awaiting_refold(scope, self.app, instance);
+            let admission = (!is_busy && !is_unverified)
                 .then(|| scope.uploader.admit_capture(self.app, size_bytes, is_urgent))
                 .flatten();
             let Some(queue_space) = admission else {
-                state.is_deferred |= state.is_requested;
+                state.is_deferred |= state.is_requested || is_unverified;
                 if will_track && !is_tracking {
                     instance.workload.start_tracking();
                     instance.schedule.record_tracking(deployment);

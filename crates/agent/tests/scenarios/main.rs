@@ -10,6 +10,7 @@ mod live_queries;
 mod log_node;
 mod model;
 mod network;
+mod refolds;
 mod replay_bounds;
 mod restores;
 mod stalled_workloads;

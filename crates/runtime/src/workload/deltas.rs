@@ -9,6 +9,7 @@ use super::Workload;
 use crate::{
     RuntimeError,
     delta::{ChangeTracker, PageChecksums},
+    unverified::{OffsetRanges, UnverifiedTail},
 };
 
 impl Workload {
@@ -48,7 +49,28 @@ impl Workload {
     /// means that the deltas of this instance are wrong. The instance itself remains right.
     pub fn verify_tracking(&mut self, budget_bytes: usize) -> Result<(), RuntimeError> {
         let Some(tracker) = &mut self.tracker else { return Ok(()) };
-        tracker.verify_pages(&self.instance, budget_bytes)
+        tracker.verify_pages(&self.instance, self.position.next_input_offset, budget_bytes)
+    }
+
+    /// Returns the applied deltas that no memory which folded their inputs has confirmed.
+    #[inline]
+    pub fn get_unverified_tail(&self) -> Option<&UnverifiedTail> {
+        self.unverified_tail.as_deref()
+    }
+
+    /// Records that the stored deltas lead to the right state at the offset `through`.
+    pub fn confirm_deltas(&mut self, through: InputOffset) {
+        let mut later = OffsetRanges::default();
+        later.push_range(through..InputOffset(u64::MAX));
+        self.unverified_tail.take_if(|tail| {
+            tail.ranges = tail.ranges.intersect_ranges(&later);
+            tail.ranges == OffsetRanges::default()
+        });
+    }
+
+    /// Scans the whole memory, without regard to tracked changes.
+    pub fn compute_memory_checksum(&self) -> u64 {
+        PageChecksums::default().scan_remainder(&self.instance)
     }
 
     /// Returns the start and the changes of the delta that ends at the current position, and begins
@@ -56,8 +78,11 @@ impl Workload {
     pub fn take_delta(&mut self) -> Option<(InputOffset, Vec<u8>)> {
         self.estimate_delta_bytes()?;
         let (tracker, end) = (self.tracker.as_mut()?, self.position.next_input_offset);
-        let delta =
-            (tracker.get_start(), tracker.take_changes(&self.instance, &mut self.timers, end));
+        let unverified = self.unverified_tail.as_ref().map(|tail| tail.ranges.clone());
+        let delta = (
+            tracker.get_start(),
+            tracker.take_changes(&self.instance, &mut self.timers, end, unverified.unwrap_or_default()),
+        );
         if delta.1.len() > MAX_DELTA_BYTES {
             self.stop_tracking();
             return None;
@@ -89,7 +114,14 @@ impl Workload {
         self.start_tracking();
         let tracker = self.tracker.as_mut().expect("tracking has started");
         let state = (&mut self.instance, &mut self.timers);
-        tracker.apply_changes(state, changes, end.next_input_offset)?;
+        let (checksum, writer_ranges) = tracker.apply_changes(state, changes, end.next_input_offset)?;
+        let mut ranges = self.unverified_tail.take().map(|tail| tail.ranges).unwrap_or_default();
+        ranges.push_range(position.next_input_offset..end.next_input_offset);
+        if let Some(writer_ranges) = writer_ranges {
+            ranges = ranges.intersect_ranges(&writer_ranges);
+        }
+        self.unverified_tail = (ranges != OffsetRanges::default())
+            .then(|| Box::new(UnverifiedTail { ranges, end, checksum }));
         self.position = end;
         while self.skips.pop_if(|skip| skip.offset < end.next_input_offset).is_some() {}
         Ok(())

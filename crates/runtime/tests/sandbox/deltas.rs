@@ -178,3 +178,41 @@ fn a_deployment_boundary_ends_tracking_and_no_earlier_delta_is_repeated_after_it
     apply_operation(&mut owner, [1, 9000, 0, 1]);
     assert_eq!(take_delta(&mut owner).0, InputOffset(2));
 }
+
+#[test]
+fn a_reader_inherits_the_unscanned_inputs_and_passes_them_on_until_they_are_confirmed() {
+    let mut owner = restore_tracked_copy(&mut Workload::new(&PROGRAM).unwrap());
+    let [mut successor, mut standby] = [(); 2].map(|()| restore_tracked_copy(&mut owner));
+    let write_delta = |writer: &mut Workload, scanned_bytes| {
+        apply_operation(writer, [1, 9000, 0, 3]);
+        writer.verify_tracking(scanned_bytes).unwrap();
+        take_delta(writer)
+    };
+    let read_delta = |reader: &mut Workload, delta: &StoredDelta| {
+        reader.apply_delta(&borrow_delta(delta)).unwrap();
+        let tail = reader.get_unverified_tail()?;
+        assert_eq!(tail.checksum, reader.compute_memory_checksum());
+        tail.ranges.find_range(InputOffset(0)).map(|range| range.start.0..range.end.0)
+    };
+    // The memory has 32 pages, so the third delta ends the pass that the second has begun.
+    for (scanned_bytes, expected) in [(usize::MAX, None), (24_000, Some(1..2)), (24_000, Some(2..3))] {
+        let delta = write_delta(&mut owner, scanned_bytes);
+        assert_eq!(read_delta(&mut successor, &delta), expected);
+        read_delta(&mut standby, &delta);
+    }
+    assert_eq!(read_delta(&mut standby, &write_delta(&mut successor, usize::MAX)), Some(2..3));
+    successor.confirm_deltas(InputOffset(3));
+    assert_eq!(read_delta(&mut standby, &write_delta(&mut successor, usize::MAX)), None);
+}
+
+#[test]
+fn a_reader_that_has_folded_a_gap_compares_the_next_delta_with_its_memory() {
+    let mut owner = restore_tracked_copy(&mut Workload::new(&PROGRAM).unwrap());
+    let mut reader = Workload::new(&PROGRAM).unwrap();
+    apply_operation(&mut owner, [1, 9000, 0, 3]);
+    apply_operation(&mut reader, [1, 30_000, 0, 3]);
+    take_delta(&mut owner);
+    apply_operation(&mut owner, [1, 20_000, 0, 3]);
+    let error = reader.apply_delta(&borrow_delta(&take_delta(&mut owner))).unwrap_err();
+    assert!(error.to_string().contains("expected_checksum"), "{error}");
+}

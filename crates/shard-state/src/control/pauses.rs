@@ -54,7 +54,8 @@ impl ShardState {
         if matches!(pause.cause, PauseCause::Operator | PauseCause::Restore) {
             return self.find_imposed_pause(workload).as_ref() != Some(&pause.cause);
         }
-        self.get_releases(workload.app).select_target(&workload.key).id > pause.deployment
+        let target = self.get_releases(workload.app).select_target(&workload.key);
+        (target.id > pause.deployment && pause.cause != PauseCause::WrongState)
             || self.find_control(workload.app).is_some_and(|app| pause.paused_at < app.resumed_at)
     }
 
@@ -188,6 +189,14 @@ impl ShardState {
             |workload: &Workload| workload.revision == revision && !workload.is_paused();
         if self.get_workload(index).is_some_and(is_current) {
             self.halt_workload(index, cause, observer);
+        }
+    }
+
+    /// Pauses a workload whose deltas are wrong, and makes every later restore replay their inputs.
+    pub(crate) fn pause_wrong_state(&mut self, index: WorkloadIndex, observer: &mut impl ApplyObserver) {
+        if let Some(workload) = self.workloads.get_mut(index) {
+            workload.distrust_deltas();
+            self.set_pause(index, Some(PauseCause::WrongState), observer);
         }
     }
 

@@ -4,7 +4,8 @@
 //! transaction, from a state that was compared in turn, so it equals one uninterrupted fold.
 //!
 //! The hash omits which timers of format version 2 a migration has adopted. A withdrawal can change
-//! that for an uncommitted migration, so folds are compared only with those that adopted the same.
+//! that for an uncommitted migration, so folds are compared whole only with those that adopted the same.
+//! Their memories must be equal in any case.
 
 use std::{cell::RefCell, collections::BTreeMap};
 
@@ -23,6 +24,8 @@ const MAX_COMPARED_MEMORY_BYTES: usize = 2 << 20;
 pub struct StateMonitor {
     /// The state digest by chain hash and by the start of the adoption.
     digests: BTreeMap<Digest, BTreeMap<Option<Timestamp>, Digest>>,
+    /// The checksum of the first folded memory, by chain hash.
+    memory_checksums: BTreeMap<Digest, u64>,
     compared_counts: BTreeMap<StateOrigin, u64>,
     violation: Option<String>,
 }
@@ -45,8 +48,14 @@ impl StateMonitor {
         let adoption_start = workload.get_timers().get_adoption_start();
         MONITOR.with_borrow_mut(|monitor| {
             let folded = monitor.digests.entry(position.chain_hash).or_default();
+            let mut has_expected_memory = || {
+                let checksum = workload.compute_memory_checksum();
+                *monitor.memory_checksums.entry(position.chain_hash).or_insert(checksum) == checksum
+            };
             match folded.get(&adoption_start) {
-                None if origin == StateOrigin::Fold => drop(folded.insert(adoption_start, actual)),
+                None if origin == StateOrigin::Fold && has_expected_memory() => {
+                    folded.insert(adoption_start, actual);
+                }
                 None if folded.is_empty() => {}
                 Some(expected) if *expected == actual => {
                     *monitor.compared_counts.entry(origin).or_default() += 1;
