@@ -259,6 +259,8 @@ pub enum Notice {
     Utilization(Utilization),
     /// The agent has compiled the module of an [`AgentMessage::UpcomingDeployment`], or has found it invalid.
     ModuleLoaded { app: AppId, deployment: DeploymentId },
+    /// The workload has continued from deltas that lead to another state than their inputs do.
+    WrongState(WorkloadIndex),
 }
 
 /// How much of one resource an agent uses for all its shards.

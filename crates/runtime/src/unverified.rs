@@ -75,7 +75,9 @@ mod tests {
 
     fn build_ranges(bounds: &[(u64, u64)]) -> OffsetRanges {
         let mut ranges = OffsetRanges::default();
-        bounds.iter().for_each(|&(start, end)| ranges.push_range(InputOffset(start)..InputOffset(end)));
+        bounds
+            .iter()
+            .for_each(|&(start, end)| ranges.push_range(InputOffset(start)..InputOffset(end)));
         ranges
     }
 

@@ -177,8 +177,7 @@ impl Host {
         self.recovery_cpu_time += cpu_time;
         self.input_count += cost.input_count;
         metrics::counter!("tailfold_agent_refolded_inputs_total").increment(cost.input_count);
-        let is_awaited =
-            |active: &mut ActiveRefold| matches!(active.activity, Activity::InJob(id) if id == job_id);
+        let is_awaited = |active: &mut ActiveRefold| matches!(active.activity, Activity::InJob(id) if id == job_id);
         let Some(mut active) = self.refolder.active.take_if(is_awaited) else {
             return self.drop_in_job(replay);
         };
@@ -202,17 +201,26 @@ impl Host {
     }
 
     /// Returns the result of the refold in `shard` that has ended.
-    pub fn take_refold_verdict(&mut self, shard: GroupId) -> Option<(WorkloadIndex, RefoldVerdict)> {
+    pub fn take_refold_verdict(
+        &mut self,
+        shard: GroupId,
+    ) -> Option<(WorkloadIndex, RefoldVerdict)> {
         let is_done = |active: &mut ActiveRefold| {
             active.address.0 == shard && matches!(active.activity, Activity::Done(_))
         };
         match self.refolder.active.take_if(is_done)? {
-            ActiveRefold { address, activity: Activity::Done(verdict), .. } => Some((address.1, verdict)),
+            ActiveRefold { address, activity: Activity::Done(verdict), .. } => {
+                Some((address.1, verdict))
+            }
             _ => None,
         }
     }
 
-    fn spawn_refold_job(&mut self, mut replay: Box<Replay>, response: Option<ShardResponse>) -> u64 {
+    fn spawn_refold_job(
+        &mut self,
+        mut replay: Box<Replay>,
+        response: Option<ShardResponse>,
+    ) -> u64 {
         let response_bytes = match &response {
             Some(ShardResponse::Bytes(chunk)) => chunk.len(),
             Some(ShardResponse::Deltas(page)) => page.get_size_bytes(),
@@ -225,7 +233,13 @@ impl Host {
             let start = read_cpu_time();
             let result = replay.run_job(response);
             let cpu_time = read_cpu_time() - start;
-            Completion::Refolded(RefoldJobResult { job_id, replay, result, cpu_time, response_bytes })
+            Completion::Refolded(RefoldJobResult {
+                job_id,
+                replay,
+                result,
+                cpu_time,
+                response_bytes,
+            })
         });
         job_id
     }

@@ -37,7 +37,11 @@ enum Stage {
     /// With the chunks that remain, the next one last.
     Decoding(Box<SnapshotDecoder>, Vec<ChunkOffset>),
     /// Folds the inputs below `fold_end`, and then applies deltas.
-    Replaying { instance: Box<WorkloadInstance>, inputs: Option<InputRun>, fold_end: InputOffset },
+    Replaying {
+        instance: Box<WorkloadInstance>,
+        inputs: Option<InputRun>,
+        fold_end: InputOffset,
+    },
     Confirmed,
 }
 
@@ -103,7 +107,9 @@ impl Replay {
     ) -> bool {
         let Some(ShardResponse::Snapshot(snapshot)) = response else { return true };
         let (running, passed) = match snapshot {
-            Some(record) => (record.manifest.running_deployment, record.manifest.position.deployment),
+            Some(record) => {
+                (record.manifest.running_deployment, record.manifest.position.deployment)
+            }
             None => (self.plan.initial_deployment, self.plan.initial_deployment),
         };
         let targets = self.plan.list_boundaries_after(passed).map(|boundary| boundary.deployment);

@@ -9,7 +9,7 @@ use std::collections::BTreeMap;
 
 use tailfold_protocol::{
     AppId, ConnectionId, Digest, Error, MonotonicTime, RequestId, Term, WorkloadIndex,
-    agent::AgentMessage,
+    agent::{AgentMessage, Notice},
     machine::{JobClass, Network},
     message::Response,
     step::Position,
@@ -25,6 +25,7 @@ use crate::{
     load::ShardLoad,
     port::Port,
     preloader::Preloader,
+    refold::{RefoldVerdict, advance_refold},
     scope::{Catalog, Scope, Usage},
     slot::Queue,
     uploader::Uploader,
@@ -94,6 +95,7 @@ impl Shard {
             scope.port.close_bulk(scope.now, scope.network);
             scope.fetcher.reset_requests(None);
             scope.uploader.restart_uploads();
+            scope.host.cancel_refolds(scope.port.shard);
             slots.iter_mut().for_each(|slot| slot.detach_leader(&mut scope));
             self.preloader.remove_upcoming_deployments(&mut self.catalog);
         }
@@ -167,6 +169,9 @@ impl Shard {
         id: RequestId,
         result: Result<Response, Error>,
     ) {
+        if environment.host.refolder.is_own_request(id) {
+            return environment.host.handle_refold_response(environment.now, id, result);
+        }
         let (mut scope, slots, queues) = self.enter_scope(environment);
         let Some(response) =
             scope.fetcher.handle_response(scope.now, (scope.host, scope.catalog), id, result)
@@ -228,8 +233,19 @@ impl Shard {
         let modules = (&self.catalog, &*environment.host);
         self.preloader.load_upcoming_modules(modules, &mut self.fetcher, &mut self.port);
         let (mut scope, slots, queues) = self.enter_scope(environment);
+        if let Some((workload, verdict)) = scope.host.take_refold_verdict(scope.port.shard) {
+            if let RefoldVerdict::Mismatch(reason) = &verdict {
+                tracing::error!(shard = %scope.port.shard, %workload, "the state is wrong: {reason}");
+                scope.port.push_notice(Notice::WrongState(workload));
+            }
+            if let Some(slot) = slots.find_slot(workload) {
+                slot.handle_refold_verdict(&mut scope, &verdict);
+                queues.mark_runnable(slot);
+            }
+        }
         queues.flush_dirty_slots(&mut scope, slots);
         let run_deadline = queues.run_slots(&mut scope, slots, budget_ns);
+        let run_deadline = select_earliest(run_deadline, advance_refold(&mut scope));
         let Scope { now, host, catalog, network, port, fetcher, uploader, .. } = scope;
         port.send_report(network);
         fetcher.send_requests(now, (host, catalog), port, network);
@@ -277,10 +293,13 @@ impl Shard {
     }
 
     /// Frees empty queues and an unused bulk connection.
-    pub fn release_resources(&mut self, network: &mut dyn Network) {
+    pub fn release_resources(&mut self, host: &Host, network: &mut dyn Network) {
         self.queues.remove_empty_queues();
         self.port.requested_assignments.clear();
-        if self.fetcher.is_idle() && self.uploader.is_idle() {
+        if self.fetcher.is_idle()
+            && self.uploader.is_idle()
+            && !host.refolder.is_using_shard(self.port.shard)
+        {
             self.port.close_idle_bulk(network);
         }
     }

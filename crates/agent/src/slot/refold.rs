@@ -10,7 +10,11 @@ use tailfold_protocol::AppId;
 
 /// Returns whether `instance` has unverified deltas, and the agent has the memory to refold them.
 #[inline]
-pub(super) fn is_awaiting_refold(scope: &Scope<'_>, app: AppId, instance: &WorkloadInstance) -> bool {
+pub(super) fn is_awaiting_refold(
+    scope: &Scope<'_>,
+    app: AppId,
+    instance: &WorkloadInstance,
+) -> bool {
     let (workload, memory) = (&instance.workload, &scope.host.memory);
     workload.get_unverified_tail().is_some()
         && !memory.is_near_eviction(app)

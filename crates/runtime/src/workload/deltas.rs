@@ -81,7 +81,12 @@ impl Workload {
         let unverified = self.unverified_tail.as_ref().map(|tail| tail.ranges.clone());
         let delta = (
             tracker.get_start(),
-            tracker.take_changes(&self.instance, &mut self.timers, end, unverified.unwrap_or_default()),
+            tracker.take_changes(
+                &self.instance,
+                &mut self.timers,
+                end,
+                unverified.unwrap_or_default(),
+            ),
         );
         if delta.1.len() > MAX_DELTA_BYTES {
             self.stop_tracking();
@@ -114,7 +119,8 @@ impl Workload {
         self.start_tracking();
         let tracker = self.tracker.as_mut().expect("tracking has started");
         let state = (&mut self.instance, &mut self.timers);
-        let (checksum, writer_ranges) = tracker.apply_changes(state, changes, end.next_input_offset)?;
+        let (checksum, writer_ranges) =
+            tracker.apply_changes(state, changes, end.next_input_offset)?;
         let mut ranges = self.unverified_tail.take().map(|tail| tail.ranges).unwrap_or_default();
         ranges.push_range(position.next_input_offset..end.next_input_offset);
         if let Some(writer_ranges) = writer_ranges {

@@ -195,7 +195,9 @@ fn a_reader_inherits_the_unscanned_inputs_and_passes_them_on_until_they_are_conf
         tail.ranges.find_range(InputOffset(0)).map(|range| range.start.0..range.end.0)
     };
     // The memory has 32 pages, so the third delta ends the pass that the second has begun.
-    for (scanned_bytes, expected) in [(usize::MAX, None), (24_000, Some(1..2)), (24_000, Some(2..3))] {
+    for (scanned_bytes, expected) in
+        [(usize::MAX, None), (24_000, Some(1..2)), (24_000, Some(2..3))]
+    {
         let delta = write_delta(&mut owner, scanned_bytes);
         assert_eq!(read_delta(&mut successor, &delta), expected);
         read_delta(&mut standby, &delta);

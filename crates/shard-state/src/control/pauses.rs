@@ -193,7 +193,11 @@ impl ShardState {
     }
 
     /// Pauses a workload whose deltas are wrong, and makes every later restore replay their inputs.
-    pub(crate) fn pause_wrong_state(&mut self, index: WorkloadIndex, observer: &mut impl ApplyObserver) {
+    pub(crate) fn pause_wrong_state(
+        &mut self,
+        index: WorkloadIndex,
+        observer: &mut impl ApplyObserver,
+    ) {
         if let Some(workload) = self.workloads.get_mut(index) {
             workload.distrust_deltas();
             self.set_pause(index, Some(PauseCause::WrongState), observer);
