@@ -51,6 +51,19 @@ The written bytes are mostly the WAL's padding, which varies by more than the st
 changes for each input. The chain counts 64 more for each delta, so a state of any size adds at most about 100 bytes of snapshots for each input.
 The earlier 1.4 KB for 1 MB were thus first snapshots.
 
+### Guests that are bad for deltas
+
+Three one-core agents and all log nodes on a fourth core, beside a load average above 100. One run of 12 s each, with the window and with restores that fold
+only a gap. No run had a wrong output, an election or an urgent upload.
+
+| Case | Longest stall | On time | Agents sent, for each input | Folds for each input |
+|---|---|---|---|---|
+| Each of 80 inputs/s rewrites 1 MB, and an agent is killed | 1.6 s | 92% | 32 KB | 1.81 |
+| Hash maps of 10 MB at 1,500 inputs/s, and an agent is killed | 0.14 s | 98% | 1.1 KB | 0.97 |
+| 40 states of 10 MB migrate at 1,500 inputs/s | 1.6 s | 85% | 20 KB | 0.99 |
+
+The migration's late outputs were not attributed. The disk's budget reached 120 MB/s, although one core served all log nodes.
+
 ## What failed
 
 - **A point for every idle snapshot.** Small snapshots never wait, so the extra command only added bytes. It also changed the p99 of the simulated rebuild
