@@ -137,15 +137,15 @@ def create_workspace() -> None:
 
 def build_simulator() -> None:
     """Reuses the dependencies of `cargo test --workspace`, which have the same features."""
-    for name, copy_file in [
-        ("deps", os.link),
-        ("build", shutil.copy2),
-        (".fingerprint", shutil.copy2),
-    ]:
+    for name in ("deps", "build", ".fingerprint"):
         if (source := TARGET_DIRECTORY / "debug" / name).exists():
             target = BUILD_DIRECTORY / "debug" / name
             ignored = shutil.ignore_patterns("*tailfold*", "*.o")
-            shutil.copytree(source, target, ignore=ignored, copy_function=copy_file)
+            if name == "deps":
+                shutil.copytree(source, target, ignore=ignored, copy_function=os.link)
+            else:
+                # Cargo rewrites these files in place.
+                shutil.copytree(source, target, ignore=ignored)
     command = "cargo test --offline --quiet --workspace --no-run --test simulation"
     environment = os.environ | {"CARGO_TARGET_DIR": str(BUILD_DIRECTORY)}
     subprocess.run(command.split(), cwd=WORKSPACE, env=environment, check=True)
