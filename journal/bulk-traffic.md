@@ -56,6 +56,23 @@ that it could have handed over. Serving the substituted leaderships first, acros
 | `transfer_bytes_per_second` | No default, but still accepted | Existing configurations keep working, and a shared link can need a cap |
 | `scrub_bytes_per_second` | Kept as an upper limit | A scrub never ends, and its requests to the archive cost money |
 
+## Latency against the speed of the catch-up
+
+The target was a p99 within twice its normal value, at 70% of the spare bandwidth, which is a utilization of 0.85. In the simulator's return of a zone the
+normal p99 is 15 to 20 ms. Two seeds each:
+
+| Controller | p99 | Utilization | Catch-up |
+|---|---|---|---|
+| As it is | 74, 109 ms | 0.77, 0.78 | 10 to 12 s |
+| A quarter of the increase | 75, 76 ms | 0.72, 0.74 | 15 to 17 s |
+| A decrease at the first tick with 1.5 times the normal limit | 62, 85 ms | 0.71, 0.77 | 13 to 18 s |
+| That, and an increase that starts at an eighth | 55, 58 ms | 0.68, 0.71 | 23 to 27 s |
+| That increase, and a decrease of 15% at the first tick above the limit | 49, 54 ms | 0.65, 0.70 | 28 to 34 s |
+
+No setting reaches twice the normal value, and each one that comes closer leaves the zone without a vote for up to three times as long. The controller
+is therefore unchanged. The probable cause is the queue that live and bulk frames share: its delay grows with the utilization whatever paces it. Both
+targets together would need a link that sends live frames first.
+
 ## A burst of large records
 
 A window for each link would not help, because other applications' inputs wait behind the burst in the same shard's log. The leader

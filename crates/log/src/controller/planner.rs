@@ -44,7 +44,7 @@ pub enum NodeCondition {
 pub struct Observation<'a> {
     pub map: &'a ClusterMap,
     pub conditions: BTreeMap<NodeId, NodeCondition>,
-    /// False after an unplanned election, when nothing moves for its load.
+    /// False after an unplanned election. Only a node with under half of the mean load then receives any.
     pub are_loads_reliable: bool,
     /// The groups that have a leader.
     pub reports: BTreeMap<GroupId, &'a GroupReport>,
@@ -75,6 +75,8 @@ struct Planner<'a> {
     leader_loads: BTreeMap<NodeId, f64>,
     /// For each node, the groups that are placed on it and in which it has no vote yet.
     incoming_counts: BTreeMap<NodeId, usize>,
+    /// For each node, the moving groups that it leads, whose copies it therefore sends.
+    outgoing_counts: BTreeMap<NodeId, usize>,
 }
 
 type Move = (GroupId, Vec<NodeId>);
@@ -140,11 +142,17 @@ impl<'a> Planner<'a> {
         let mut replica_loads: BTreeMap<_, _> =
             conditions.keys().map(|node| (*node, 0.0)).collect();
         let mut leader_loads = replica_loads.clone();
-        let mut incoming_counts = BTreeMap::new();
+        let (mut incoming_counts, mut outgoing_counts) = (BTreeMap::new(), BTreeMap::new());
         for group in &groups {
+            // A replaced first node leads until its successor has a vote.
+            let voters = &reports[&group.id].voters;
+            let leader = (group.replicas.first().filter(|node| voters.contains(node)))
+                .or_else(|| voters.iter().find(|node| !group.replicas.contains(node)));
+            if let Some(leader) = leader.filter(|_| group.is_moving) {
+                *outgoing_counts.entry(*leader).or_default() += 1;
+            }
             for (index, node) in group.replicas.iter().enumerate() {
-                *incoming_counts.entry(*node).or_default() +=
-                    usize::from(!reports[&group.id].voters.contains(node));
+                *incoming_counts.entry(*node).or_default() += usize::from(!voters.contains(node));
                 *replica_loads.entry(*node).or_default() += group.replica_weight;
                 let is_leader = index == 0 && group.id != GroupId::METADATA;
                 *leader_loads.entry(*node).or_default() +=
@@ -154,7 +162,15 @@ impl<'a> Planner<'a> {
         let healthy =
             conditions.iter().filter(|(_, condition)| **condition == NodeCondition::Healthy);
         let healthy_nodes = healthy.map(|(node, _)| *node).collect();
-        Self { observation, groups, healthy_nodes, replica_loads, leader_loads, incoming_counts }
+        Self {
+            observation,
+            groups,
+            healthy_nodes,
+            replica_loads,
+            leader_loads,
+            incoming_counts,
+            outgoing_counts,
+        }
     }
 
     fn can_receive_replica(&self, node: NodeId) -> bool {
@@ -287,9 +303,10 @@ impl<'a> Planner<'a> {
         let mean = loads.values().sum::<f64>() / node_count as f64;
         let difference = loads[&source] - loads[&target];
         let threshold = (MIN_GAIN_FACTOR * weight).max(tolerance * mean);
-        // A full disk causes elections, and its relief must not wait for them.
+        // A full disk and an overload cause elections, and their relief must not wait for those to end.
         let may_move = self.observation.are_loads_reliable
-            || self.observation.has_condition(NodeCondition::DiskFull);
+            || self.observation.has_condition(NodeCondition::DiskFull)
+            || loads[&target] < mean / 2.0;
         (may_move && difference > threshold).then_some(weight * (difference - weight))
     }
 
@@ -323,7 +340,9 @@ impl<'a> Planner<'a> {
                 };
                 let mut replicas = group.replicas.to_vec();
                 replicas[index] = target;
-                Some((gain, (group.id, replicas)))
+                // The first moves use the links and disks of all leaders.
+                let outgoing_count = self.outgoing_counts.get(&group.replicas[0]).unwrap_or(&0);
+                Some((gain / (1 + outgoing_count) as f64, (group.id, replicas)))
             })
         });
         select_best_move(moves)

@@ -241,14 +241,39 @@ fn separates_the_leaders_of_hot_shards() {
 }
 
 #[test]
-fn repairs_but_balances_nothing_while_the_loads_are_unreliable() {
+fn unreliable_loads_move_nothing_except_to_a_nearly_empty_node() {
     let mut cluster = Cluster::new(3);
     cluster.are_loads_reliable = false;
-    cluster.add_node(3);
+    for shard in [0, 3] {
+        cluster.reports.get_mut(&GroupId(shard)).unwrap().bytes_per_second =
+            3 * BUSY_BYTES_PER_SECOND;
+    }
+    cluster
+        .reports
+        .values_mut()
+        .for_each(|report| report.bytes_per_second += BUSY_BYTES_PER_SECOND / 2);
     assert_eq!(cluster.start_moves(), 0);
-    cluster.set_condition(0, NodeCondition::Dead);
+    cluster.are_loads_reliable = true;
+    assert_ne!(cluster.start_moves(), 0);
+
+    cluster.are_loads_reliable = false;
+    cluster.add_node(3);
     cluster.plan_until_stable();
-    assert_eq!(cluster.count_replicas(0), 0);
+    assert!(cluster.count_replicas(3) >= 9, "{} replicas", cluster.count_replicas(3));
+}
+
+#[test]
+fn the_first_moves_to_new_nodes_are_copied_from_all_leaders() {
+    let mut cluster = Cluster::new(3);
+    let leaders = Vec::from_iter(cluster.map.shards.iter().map(|shard| shard.replicas[0]));
+    (3..6).for_each(|index| cluster.add_node(index));
+    cluster.start_moves();
+    let mut counts = [0; 3];
+    for (shard, leader) in std::iter::zip(&cluster.map.shards, leaders) {
+        counts[leader.index as usize] +=
+            shard.replicas.iter().filter(|node| node.index >= 3).count();
+    }
+    assert!(counts.iter().all(|count| count.abs_diff(MAX_INCOMING_REPLICAS) <= 1), "{counts:?}");
 }
 
 #[test]
