@@ -73,6 +73,13 @@ No setting reaches twice the normal value, and each one that comes closer leaves
 is therefore unchanged. The probable cause is the queue that live and bulk frames share: its delay grows with the utilization whatever paces it. Both
 targets together would need a link that sends live frames first.
 
+## Adding nodes
+
+Three nodes joined three on links of 20 MB/s, of which live traffic used 5.4. In one run on a busy machine, two leaders sent 76% of their spare bandwidth, and
+the median second's p99 rose from 70 to 150 ms. The third sent nearly nothing: a copy comes from its leader, and the planner had not considered whose shards
+it chose. It now prefers the leaders with the fewest copies. The moves also began 13 s late, probably in the wait after an unplanned election. An overload would
+have prolonged that wait without limit, so a nearly empty node is now exempt. Neither change was measured with real processes.
+
 ## A burst of large records
 
 A window for each link would not help, because other applications' inputs wait behind the burst in the same shard's log. The leader
@@ -110,8 +117,8 @@ other's. The windows of deliveries and of agents are for one application, becaus
 
 ## What remains
 
-- **Agents' restores are outside the budget.** They are the difference between the last two rows: 0.75 s after the frozen agents
-  resumed, the leaders' links were full for 2.7 s while the budget was near zero.
+- **Agents' restores are outside the budget.** After the frozen agents resume, the traffic to agents rises from 8.5 to 37 MB/s and fills the leaders'
+  links for 2.5 s, while the budget is near zero. The worst p99 is 0.7 s. The node's window for restores does not prevent that, because it holds 100 ms of such a link.
 - Small records have no window.
 - Merges and the backup's uploads are outside the budget. An archived part of 8 MiB travels at full speed.
 - A receiver paces the pieces that it requests, but only a window limits the entries that a leader sends to it.
