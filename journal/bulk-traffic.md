@@ -73,6 +73,21 @@ No setting reaches twice the normal value, and each one that comes closer leaves
 is therefore unchanged. The probable cause is the queue that live and bulk frames share: its delay grows with the utilization whatever paces it. Both
 targets together would need a link that sends live frames first.
 
+## A rebuild on limited disks
+
+`tests/known-issues/measure_rebuild.py` empties one of three log nodes at 250,000 inputs/s. A preloaded library gives each a disk of 125 MB/s and 3,000
+operations/s, with 1 ms for each sync. The machine had 32 cores and a load average of 40 to 90. Two further runs did not end within 100 s.
+
+| p99 of the median second, before | During the rebuild | Of the worst second | The rebuild of about 300 MB |
+|---|---|---|---|
+| 23 ms | 51 ms | 226 ms | 16 s |
+| 96 ms | 123 ms | 191 ms | 14 s |
+| 154 ms | 473 ms | 7.4 s | 14 s |
+| 66 ms, with one second of 3.4 s | 14 s | 16 s | 16 s |
+
+The last two rows are either a lack of CPU time or a collapse at the disk's limit. A run on an idle machine would tell. So short a copy reaches 20 MB/s, far from
+the spare bandwidth: the first of its 25 checkpoints took 4 s, while the budget grew.
+
 ## Adding nodes
 
 Three nodes joined three on links of 20 MB/s, of which live traffic used 5.4. In one run on a busy machine, two leaders sent 76% of their spare bandwidth, and
@@ -109,7 +124,8 @@ the longest call of another application. The first two rows also had snapshots o
 | And for an agent's steps | 0.9 s | | 0.5 s |
 
 On the simulator's first-in, first-out links the messages still took 1.2 s, because each commit made room for two more records. A commit that has
-waited in a queue no longer enlarges the window, which costs a slow link 3% of its throughput.
+waited in a queue no longer enlarges the window, which costs a slow link 3% of its throughput. The longest call was then 0.36 to 0.42 s beside messages and 0.48 to 0.70 s
+beside records, in three runs each, and 0.30 s beside outputs.
 
 The links' own queues held only 30 ms throughout. The data waited in the sockets: BBR gave each of some 20 connections its share, so a frame
 of 200 KB took 200 ms. Deliveries cannot use the window of the entries, because two nodes would each fill theirs with deliveries that wait for the

@@ -57,6 +57,9 @@ election counts once for each shard, and up to nine of them were the return of l
 - In that overload, the verdict against each node came and went within seconds, and each return doubled its backoff. Only a failure after the end
   of a backoff does so now.
 
+Five real log nodes were stopped for 4% to 50% of the time, in pauses of up to 128 ms, at 10,000 inputs/s on four busy cores. One run before the changes had no
+election and a longest stall of 447 ms, and one after them had one election and 559 ms.
+
 ## The controller in the same run
 
 It moved the metadata group between two nodes every 6 s, for minutes after the load had ended. Each of them kept its own average of the loads
