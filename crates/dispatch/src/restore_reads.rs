@@ -22,6 +22,9 @@ use crate::restore_sender::RestoreSender;
 
 /// The chunks of a larger snapshot are read on the agent's bulk connection.
 const MAX_INLINE_SNAPSHOT_BYTES: u64 = 128 << 10;
+/// The manifest of a larger snapshot is sent without deltas, so that its download starts at once. They were
+/// stored among the chunks of its upload, and their read passes over those.
+const MAX_SCANNED_SNAPSHOT_BYTES: u64 = 8 << 20;
 /// The size of a snapshot that takes as long to restore as one input takes to replay.
 const SNAPSHOT_BYTES_PER_INPUT: u64 = 64;
 const MAX_RESTORE_INPUT_BYTES: usize = 1 << 20;
@@ -190,6 +193,7 @@ impl PendingRead {
                     return Some(Query::Chunk { workload, offset: *offset });
                 }
             }
+            Some(snapshot) if snapshot.size_bytes > MAX_SCANNED_SNAPSHOT_BYTES => return None,
             _ => {}
         }
         let limit_bytes = MAX_RESTORE_INPUT_BYTES.min(self.request.limit_bytes as usize);
