@@ -21,6 +21,13 @@ Only the last was built. The others' figures are estimates, from a scan at 8 GB/
 
 Any mismatch pauses the workload, also before an output differs, because a standby holds the same wrong memory.
 
+## Measurements
+
+Sixty scorers of 1 MB at 1,500 inputs/s on three one-core agents, of which one was killed, in one run of 30 s on a busy machine: 1.025 folds for each
+input, 1,444 refolded inputs, no mismatch, and a longest stall of 116 ms.
+
+The nine planted bugs took 7 minutes and 12 CPU minutes on that machine, with the second build of the simulator. The first seed found the miss that only a refold shows.
+
 ## Two holes that this closed
 
 - A reader that had folded a gap knew no page checksums, and skipped the comparison with the delta's. That comparison is the only one for the owner's

@@ -74,5 +74,6 @@ The migration's late outputs were not attributed. The disk's budget reached 120 
 ## What remains
 
 - A change of leader restarts an upload from its first chunk.
+- Two owners of one workload each upload its first snapshot.
 - An audit folds every input after a gap, so a past state is slow while its first snapshot waits.
 - Snapshots of up to 64 KiB have only each agent's own window.
