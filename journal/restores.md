@@ -38,7 +38,10 @@ The fleet has nine one-core agents, 6,000 inputs/s and states of 100 KB to 10 MB
 The last column had longer warm-ups, and its rows for 100 MB and evictions include the standbys for total size described below. The changes within
 a column were not measured separately. Huge pages showed no gain in these figures. The window's effect on a slow network was not measured.
 
-With a single replica and an agent that starts only after the kill, the stall of 1 GB was 6.6, 4.1 and 3.4 s.
+With a single replica and an agent that starts only after the kill, the stall of 1 GB was 6.6, 4.1 and 3.4 s. A run of 4.5 s on a busy
+machine spent 0.7 s on the exit of the killed processes, 1.1 s before the new agent's first chunk, and 2.5 s on the restore. The first answer then included
+deltas, whose read passes over the upload's chunks, so a large snapshot's manifest is now sent alone. One later run on a busy machine took 4.5 s too, so
+that gain is unproven. The leader's redial delay is the other candidate for the 1.1 s.
 
 One agent took over 100,000 workloads with 1 MB of constants and one changed page each, in 306 MiB and 1,208 mappings.
 
