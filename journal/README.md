@@ -50,6 +50,7 @@ The figures are those of their time. `bugs/` has one file for each investigated 
 
 - [The protocol between a shard's leader and its agents](agent-protocol.md)
 - [Placement by measured demand and capacity](measured-placement.md)
+- [The tails of a busy fleet](fleet-tails.md)
 - [How many agents own an application's workloads](active-agents.md)
 - [Takeover policy, and what the stall measurements found](takeover-policy.md)
 - [Showing the load](load-report.md)

@@ -99,7 +99,9 @@ It stalled for 29 to 35 ms, against 40 to 45 ms. These are three alternating run
 The simulation had not shown the collapse of the first version: 3,532 rebalancings in 12 s, and 1.2 folds for each input. It assumed that a move costs what the
 planner estimates, while a real one also replayed inputs. With that cost added, it collapsed too, which led to the last three changes above.
 
-## What remains
+## What remained
+
+[The tails of a busy fleet](fleet-tails.md) continues this list.
 
 - Runs of a minute, repeated, and with large states. The ledger's CPU time needs a comparison of these commits alone.
 - A deployment's migrations and compilation are not paced or prepared, so inputs wait for them.

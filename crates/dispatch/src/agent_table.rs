@@ -111,7 +111,8 @@ impl AgentTable {
     /// Returns the responsive agent that should own `workload`.
     ///
     /// If the planned owner is unfit and has no substitute, the result is the agent that
-    /// [`Self::select_successor`] returned for it, so that a standby becomes the owner.
+    /// [`Self::select_successor`] returned for it, so that a standby becomes the owner. The same holds
+    /// while it is still loading its modules, if that successor is not.
     pub fn select_owner(&self, workload: WorkloadIndex, app: AppId) -> Option<LinkIndex> {
         let (planned, home) =
             (self.planner.find_owner(app, workload), self.planner.get_home_agents());
@@ -121,16 +122,19 @@ impl AgentTable {
         let find_agent = |agent: Option<NodeId>| self.find_link(|link| Some(link.node) == agent);
         let first = find_agent(owner);
         let status = first.map_or(Status::Down, |index| self.get_link(index).status);
-        if let Some(index) = find_agent(planned.and_then(|planned| planned.substitute))
-            && self.get_link(index).status.is_healthy()
-        {
+        let is_ready = |index: &LinkIndex| {
+            let link = self.get_link(*index);
+            link.status.is_healthy() && !link.channel.is_starting
+        };
+        let substitute = find_agent(planned.and_then(|planned| planned.substitute));
+        if let Some(index) = substitute.filter(is_ready).or(first.filter(is_ready)) {
             return Some(index);
         }
-        if status.is_healthy() {
-            return first;
-        }
         let successor = self.select_successor(workload, first);
-        let is_better = successor.is_some_and(|index| self.get_link(index).status > status);
+        let is_better = successor.is_some_and(|index| match status.is_healthy() {
+            true => is_ready(&index),
+            false => self.get_link(index).status > status,
+        });
         if is_better { successor } else { first.filter(|_| status.is_responsive()) }
     }
 
@@ -150,7 +154,13 @@ impl AgentTable {
         let get_rank = |link: &Link| {
             let is_other_zone = Some(&link.zone) != owner_zone;
             let score = compute_score(self.shard, workload, link.node);
-            (link.status.min(Status::Substitute), is_other_zone, link.status, score)
+            (
+                link.status.min(Status::Substitute),
+                !link.channel.is_starting,
+                is_other_zone,
+                link.status,
+                score,
+            )
         };
         (self.enumerate_links())
             .filter(|(index, link)| Some(*index) != owner && link.status.is_responsive())

@@ -310,12 +310,13 @@ impl Dispatcher {
         }
         self.detector.extend_successor_timeout(now, link);
         link.channel.saturated_apps = report.saturated_apps;
-        link.channel.is_starting = report.is_starting;
+        let was_starting = std::mem::replace(&mut link.channel.is_starting, report.is_starting);
         link.channel.iteration_cpu_time = Duration::from_micros(report.iteration_cpu_us.into());
         if is_first || !link.status.is_responsive() {
             self.next_check_at = self.next_check_at.min(now);
         }
         let (agent, planner) = (link.node, &mut self.router.agent_table.planner);
+        self.router.agent_table.version += u32::from(was_starting != report.is_starting);
         if report.load.is_some_and(|load| planner.record_load(now, agent, load))
             | report.usage.as_ref().is_some_and(|usage| planner.record_usage(agent, usage))
         {

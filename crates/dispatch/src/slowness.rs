@@ -15,8 +15,9 @@ use crate::{
     link::{Link, Urgency},
 };
 
-/// An agent is slow if its mean answer time exceeds the minimum, and that of the fastest agent by
-/// the factor, in this many consecutive ticks.
+/// An agent is slow if its mean answer time exceeds the minimum, and a reference by the factor, in this
+/// many consecutive ticks. The reference is the median agent's time or the leader's commit delay, whichever is
+/// longer, so a congested leader finds no agent slow.
 const SLOW_TICK_COUNT: u32 = 6;
 const MIN_SLOW_ANSWER_TIME: Duration = Duration::from_millis(10);
 const SLOW_ANSWER_FACTOR: u32 = 5;
@@ -43,7 +44,10 @@ pub(crate) fn detect_slow_agents(context: &Context<'_>, agent_table: &mut AgentT
     {
         probe_agents(agent_table);
     }
-    let Some(&reference) = answer_times.iter().flatten().min() else { return };
+    let mut sorted_times = Vec::from_iter(answer_times.iter().flatten().copied());
+    sorted_times.sort_unstable();
+    let Some(median) = sorted_times.get(sorted_times.len().saturating_sub(1) / 2) else { return };
+    let reference = context.consensus.get_commit_delay().max(*median);
     let limit = MIN_SLOW_ANSWER_TIME.max(reference * SLOW_ANSWER_FACTOR);
     for (link, answer_time) in agent_table.links.iter_mut().zip(answer_times) {
         let Some(delay) = answer_time else { continue };

@@ -363,3 +363,32 @@ fn a_new_leader_moves_a_workload_that_it_has_not_assigned_with_a_handover() {
     assert!(cluster.finish_outputs() < NO_STALL);
     assert_eq!(cluster.list_owners(), owners);
 }
+
+#[test]
+fn an_agent_that_is_loading_its_modules_owns_nothing_beside_a_ready_one() {
+    let (mut cluster, owner) = start_loaded(3, TakeoverPolicy::default());
+    cluster.kill_agent(owner);
+    cluster.start_agent(owner);
+    cluster.get_agent(owner).are_jobs_paused = true;
+    cluster.run_idle(1000);
+    cluster.run_load(500);
+    assert!(cluster.finish_outputs() < Duration::from_millis(25));
+    cluster.get_agent(owner).are_jobs_paused = false;
+    cluster.run_load(500);
+    assert!(cluster.finish_outputs() < NO_STALL);
+    assert!(cluster.list_owners().iter().all(|other| *other == owner));
+}
+
+#[test]
+fn no_agent_is_slow_while_most_answer_as_slowly() {
+    let (mut cluster, owner) = start_loaded(3, TakeoverPolicy::default());
+    let delayed = [owner, to_agent((owner.index + 1) % 3)];
+    for _ in 0..100 {
+        for (is_frozen, round_count) in [(true, 43), (false, 4)] {
+            delayed.iter().for_each(|agent| cluster.get_agent(*agent).is_frozen = is_frozen);
+            cluster.run_load(round_count);
+        }
+    }
+    let status = cluster.get_status();
+    assert_eq!((status.degradations, status.move_count), (vec![], 0));
+}

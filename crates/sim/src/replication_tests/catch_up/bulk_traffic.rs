@@ -125,3 +125,25 @@ fn random_faults_moves_and_restores_end_on_limited_links_and_disks() {
         result.unwrap_or_else(|violation| panic!("seed {seed}: {violation}"));
     }
 }
+
+#[test]
+fn a_stopping_node_waits_for_the_previous_one_to_catch_up() -> Result<(), Violation> {
+    const LINK_RATE: u64 = 10 * INPUTS_PER_SECOND as u64 * PADDING_BYTES as u64;
+    let mut simulation = start_loaded_cluster(0, 3)?;
+    let nodes = simulation.list_log_nodes();
+    simulation.world.limit_bandwidth(Some(Device::new_link(LINK_RATE)), None);
+    let mut load = OpenLoad::new(INPUTS_PER_SECOND, PADDING_BYTES);
+    simulation.world.stop_gracefully(nodes[0]);
+    load.run_appends(&mut simulation, 3 * SECOND)?;
+    simulation.start_node(nodes[0])?;
+    load.run_appends(&mut simulation, SECOND / 5)?;
+    assert!(simulation.is_catching_up(nodes[0])?);
+    load.take_latencies(&simulation);
+
+    simulation.world.stop_gracefully(nodes[1]);
+    load.run_appends(&mut simulation, 5 * SECOND)?;
+    assert!(simulation.world.get_host(nodes[1]).process.is_none());
+    let latencies = load.take_latencies(&simulation);
+    assert!(latencies[2] < SECOND / 10, "latencies={latencies:.0?}");
+    Ok(())
+}
