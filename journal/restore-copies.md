@@ -55,8 +55,8 @@ The bytes that are read belong to segments below 8 MiB. The times include the do
 here because the guest has no snapshots.
 
 With SSE-KMS and Object Lock, at 100 ms with a tenth throttled, 311 MB took 63 copied parts, exactly one read of each byte, and 30 s.
-Its set-up stalled twice, which was first blamed on the budget. Probably a checkpoint and the archival uploaded one segment twice, as
-they can with `--archive-after 2s`. A KMS key then changes the entity tag, and the followers wait 10 minutes for a receipt.
+Its set-up stalled twice, which was first blamed on the budget. A checkpoint and the archival had uploaded one segment twice, and
+the followers waited for a [receipt](retention-and-archive.md#fewer-read-backs) of the new entity tag.
 
 For 143 TB that is 17.3 million parts, or 720,000 for a shard with 32 in flight. If a store copies a part in 30 ms plus 8 MiB at
 90 MB/s, they take 0.8 hours at 6,200 requests a second. At S3's 3,500 a second for one prefix they take 1.4 hours. A reread at 16 requests of 4 MiB is

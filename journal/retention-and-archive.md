@@ -61,3 +61,8 @@ A tag does not reveal damage at rest. Before, a follower that archived later tha
 that interval, which is normally about a second. Under a leader of 0.2, followers archive 10 minutes late.
 
 Failover is unchanged: a new leader verifies what has no receipt, in a background job.
+
+The receipts were later removed. Since [each replica reads the object back again](bugs/follower-deletes-last-segment.md), they only signaled
+a complete upload, which the object's existence does too. With a KMS key they also delayed the followers by 10 minutes, whenever a checkpoint
+of the backup uploaded a segment after the leader had archived it: each upload then has another entity tag. Release 0.4 did so in one run of one,
+with MinIO, `--archive-after 2s` and uploads delayed by 0.5 s.

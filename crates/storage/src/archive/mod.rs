@@ -16,7 +16,7 @@ mod directory;
 mod host_resolver;
 mod identity;
 mod memory;
-mod receipts;
+mod read_back;
 mod s3;
 mod s3_copy;
 mod sources;
@@ -32,7 +32,7 @@ pub use self::{
     memory::MemoryArchive,
     sources::{SourceArchive, Sources},
 };
-pub(crate) use self::{identity::ArchiveIdentity, receipts::ObjectVerifier, sources::SearchOrder};
+pub(crate) use self::{identity::ArchiveIdentity, read_back::ObjectVerifier, sources::SearchOrder};
 use crate::{
     StorageError,
     file::{BlockHandle, FileKind, FileVerifier, FileWriter},

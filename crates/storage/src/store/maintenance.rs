@@ -22,7 +22,7 @@ use crate::{
 };
 
 const MAX_DELETED_OBJECT_COUNT: usize = 64;
-/// A follower verifies or uploads an overdue segment itself, because the leader's can differ from it.
+/// A follower uploads an overdue segment itself, because the leader's can differ from it.
 const FOLLOWER_UPLOAD_DELAY: Duration = Duration::from_secs(10 * 60);
 
 impl GroupStore {
@@ -122,7 +122,7 @@ impl GroupStore {
             let wrap_error =
                 |error| StorageError::new_unavailable(&segment.get_object_name(), error);
             if !may_upload
-                && !ObjectVerifier::new(&*archive, segment).has_receipt().map_err(wrap_error)?
+                && !ObjectVerifier::new(&*archive, segment).is_uploaded().map_err(wrap_error)?
             {
                 return Ok(Box::new(move |store| {
                     store.scheduler.delay_task(Task::Archive, retry_delay)

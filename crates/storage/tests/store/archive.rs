@@ -3,6 +3,7 @@
 use std::{
     cell::Cell,
     fs,
+    path::PathBuf,
     rc::Rc,
     sync::{Arc, atomic::Ordering, mpsc},
     time::Duration,
@@ -20,6 +21,7 @@ use tailfold_storage::{
     ObjectStores, Query, ReadResult, Storage, StorageError, StoreConfig,
     fs::{FileSystem, MemoryFileSystem},
 };
+use tempfile::TempDir;
 
 use crate::{
     LONG_HORIZON, SHORT_HORIZON,
@@ -38,7 +40,25 @@ fn create_archived_history(horizon: Duration) -> (Model, Replica, Arc<MemoryArch
 }
 
 fn list_segment_objects(archive: &MemoryArchive) -> Vec<String> {
-    archive.objects.lock().keys().filter(|name| !name.ends_with("/receipts")).cloned().collect()
+    archive.objects.lock().keys().cloned().collect()
+}
+
+fn create_directory_replica(directory: &TempDir) -> Replica {
+    let config = create_archive_config(format!("file://{}", directory.path().display()), None);
+    Replica::with_storage(move |disk| {
+        disk.create_directory("/".as_ref()).unwrap();
+        let storage = Storage::new(create_config(), disk)
+            .open_archive(&ObjectStores, &config, "id", "/".as_ref())
+            .unwrap();
+        storage.initialize_archive().unwrap();
+        storage
+    })
+}
+
+fn list_object_paths(directory: &TempDir) -> Vec<PathBuf> {
+    let entries = fs::read_dir(directory.path().join("id")).unwrap().flatten();
+    let objects = entries.flat_map(|entry| fs::read_dir(entry.path())).flatten().flatten();
+    objects.map(|object| object.path()).collect()
 }
 
 fn create_follower(archive: &Arc<MemoryArchive>, model: &Model) -> Replica {
@@ -62,30 +82,17 @@ fn a_follower_reads_back_each_object_before_it_deletes_its_copy() {
 #[test]
 fn a_follower_repairs_an_object_that_was_damaged_without_a_change_of_its_tag() {
     let directory = tempfile::tempdir().unwrap();
-    let config = create_archive_config(format!("file://{}", directory.path().display()), None);
-    let create_replica = || {
-        let config = config.clone();
-        Replica::with_storage(move |disk| {
-            disk.create_directory("/".as_ref()).unwrap();
-            let storage = Storage::new(create_config(), disk)
-                .open_archive(&ObjectStores, &config, "id", "/".as_ref())
-                .unwrap();
-            storage.initialize_archive().unwrap();
-            storage
-        })
-    };
-    let (model, mut leader) = create_history(LONG_HORIZON, 500, create_replica());
-    let entries = fs::read_dir(directory.path().join("id")).unwrap().flatten();
-    let objects = entries.flat_map(|entry| fs::read_dir(entry.path())).flatten().flatten();
-    for object in objects.filter(|object| object.file_name() != "receipts") {
-        let (path, metadata) = (object.path(), object.metadata().unwrap());
+    let (model, mut leader) =
+        create_history(LONG_HORIZON, 500, create_directory_replica(&directory));
+    for path in list_object_paths(&directory) {
+        let metadata = path.metadata().unwrap();
         fs::write(&path, vec![0; metadata.len() as usize]).unwrap();
         fs::File::open(&path).unwrap().set_modified(metadata.modified().unwrap()).unwrap();
     }
     leader.reopen().unwrap();
     check_replica(&leader, &model).unwrap_err();
 
-    let mut follower = create_replica();
+    let mut follower = create_directory_replica(&directory);
     follower.store.set_uploader(false);
     follower.follow_log(&model);
     assert_eq!(follower.list_files("stub").len(), leader.list_files("stub").len());
@@ -94,24 +101,50 @@ fn a_follower_repairs_an_object_that_was_damaged_without_a_change_of_its_tag() {
 }
 
 #[test]
-fn a_follower_keeps_its_copy_of_a_changed_or_unverified_object_and_later_archives_it() {
-    for (suffix, is_deleted) in
-        [(".segment", false), (".segment", true), ("/receipts", false), ("/receipts", true)]
-    {
-        let (mut model, leader, archive) = create_archived_history(LONG_HORIZON);
-        archive.objects.lock().retain(|name, content| {
-            if name.ends_with(suffix) {
-                *content = content.iter().map(|byte| byte ^ 1).collect();
-            }
-            !(is_deleted && name.ends_with(suffix))
-        });
-        let mut follower = create_follower(&archive, &model);
-        assert_eq!(follower.list_files("stub"), [], "suffix={suffix}");
-        model.append_seal(Duration::from_secs(11 * 60));
-        follower.follow_log(&model);
-        assert!(follower.list_files("stub").len() >= leader.list_files("stub").len());
-        check_replica(&follower, &model).unwrap();
+fn a_follower_keeps_its_copy_of_a_missing_object_and_later_uploads_it() {
+    let (mut model, leader, archive) = create_archived_history(LONG_HORIZON);
+    archive.objects.lock().clear();
+    let mut follower = create_follower(&archive, &model);
+    assert_eq!(follower.list_files("stub"), []);
+    assert!(archive.objects.lock().is_empty());
+    model.append_seal(Duration::from_secs(11 * 60));
+    follower.follow_log(&model);
+    assert!(follower.list_files("stub").len() >= leader.list_files("stub").len());
+    check_replica(&follower, &model).unwrap();
+}
+
+#[test]
+fn a_follower_keeps_its_copy_of_a_changed_object_until_its_own_upload_is_intact() {
+    let (model, leader, archive) = create_archived_history(LONG_HORIZON);
+    for content in archive.objects.lock().values_mut() {
+        *content = content.iter().map(|byte| byte ^ 1).collect();
     }
+    archive.is_corrupting.store(true, Ordering::Relaxed);
+    let mut follower = create_follower(&archive, &model);
+    assert_eq!(follower.list_files("stub"), []);
+    archive.is_corrupting.store(false, Ordering::Relaxed);
+    follower.run_until_idle();
+    assert_eq!(follower.list_files("stub").len(), leader.list_files("stub").len());
+    check_replica(&follower, &model).unwrap();
+}
+
+/// With a KMS key, each upload of the same content has another entity tag. A checkpoint of the backup
+/// can upload a segment again after the leader has archived it.
+#[test]
+fn a_follower_archives_at_once_if_a_second_upload_has_changed_the_entity_tag() {
+    let directory = tempfile::tempdir().unwrap();
+    let (model, leader) = create_history(LONG_HORIZON, 500, create_directory_replica(&directory));
+    for path in list_object_paths(&directory) {
+        let replacement_path = directory.path().join("replacement");
+        fs::copy(&path, &replacement_path).unwrap();
+        fs::rename(&replacement_path, &path).unwrap();
+    }
+    let mut follower = create_directory_replica(&directory);
+    follower.store.set_uploader(false);
+    follower.follow_log(&model);
+    assert_ne!(follower.list_files("stub"), []);
+    assert_eq!(follower.list_files("stub").len(), leader.list_files("stub").len());
+    check_replica(&follower, &model).unwrap();
 }
 
 #[test]
