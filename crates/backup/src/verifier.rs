@@ -1,6 +1,7 @@
 //! One pass over every object of a group's backup, including its archived segments.
 //!
-//! It reads the batches newest first, and the objects of each checkpoint that they name. A damaged
+//! It reads the batches newest first, and the objects of each checkpoint that they name. With
+//! the newest checkpoint, it reads the segments that the leader has archived since. A damaged
 //! object is uploaded again if the leader or the source of a restore still has it. A pass runs only
 //! once the inherited objects are copied, so it requires them in this cluster's own archive too.
 
@@ -11,7 +12,7 @@ use tailfold_protocol::{
     Digest,
     backup::{DamagedObject, MAX_DAMAGED_OBJECT_COUNT, Verification},
 };
-use tailfold_storage::{DurableCheckpoint, StorageError};
+use tailfold_storage::{DurableCheckpoint, SegmentObject, StorageError};
 
 use crate::{
     batch::BatchHeader,
@@ -66,7 +67,7 @@ fn get_rank(name: &str) -> (bool, &str) {
 struct OpenCheckpoint {
     number: u64,
     names: BTreeSet<String>,
-    /// Those that remain, in ascending rank.
+    /// Those of `names` that remain, and segments that were archived later, in ascending rank.
     objects: Vec<FileObject>,
 }
 
@@ -82,6 +83,18 @@ pub(crate) struct Verifier {
 }
 
 impl VerificationContext<'_> {
+    /// Returns the objects of the leader's archived segments that no replica can have trimmed, except
+    /// `excluded_names`.
+    fn list_archived_segments(&self, excluded_names: &BTreeSet<String>) -> Vec<FileObject> {
+        let is_listed = |segment: &SegmentObject| {
+            segment.is_archived && !segment.is_expired && !excluded_names.contains(&segment.name)
+        };
+        let create_object = |SegmentObject { name, size_bytes, hash, is_inherited, .. }| {
+            FileObject { name, size_bytes, hash, is_inherited }
+        };
+        self.checkpoint.list_segment_objects().filter(is_listed).map(create_object).collect()
+    }
+
     /// Returns the value of an intact object, or else the report of its damage. `repair` returns
     /// whether it has succeeded.
     pub fn confirm_damage<T>(
@@ -280,6 +293,9 @@ impl Verifier {
             }
         };
         let names = objects.iter().map(|object| object.name.clone()).collect();
+        if position.checked_checkpoint.is_none() {
+            objects.extend(context.list_archived_segments(&names));
+        }
         let checked_rank = position.checked_name.as_deref().map(get_rank);
         objects.retain(|FileObject { name, .. }| {
             checked_rank.is_none_or(|rank| get_rank(name) < rank)
@@ -297,7 +313,13 @@ impl Verifier {
         reader: &mut ObjectReader<'_>,
     ) -> Result<(), StorageError> {
         let Self { position, current, partial_hash, .. } = self;
-        let objects = &mut current.as_mut().expect("the checkpoint is open").objects;
+        let OpenCheckpoint { names, objects, .. } =
+            current.as_mut().expect("the checkpoint is open");
+        // The checkpoint does not prevent the deletion of a later segment that has expired meanwhile.
+        let later_segments = context.list_archived_segments(names);
+        objects.retain(|FileObject { name, .. }| {
+            names.contains(name) || later_segments.iter().any(|segment| segment.name == *name)
+        });
         let mut remaining_count = objects.len();
         let result = reader.check_objects(objects.iter().rev(), partial_hash, |object, result| {
             let repair = || object.upload_copy(context.chain.archive, context.checkpoint, 1, None);

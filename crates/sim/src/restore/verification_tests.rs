@@ -105,3 +105,31 @@ fn a_new_leader_reports_the_damage_that_an_earlier_one_has_found() {
     let [object] = &backup.groups[&SHARD].damaged_objects[..] else { panic!("{backup:?}") };
     assert!(name.ends_with(&object.name), "{object:?}");
 }
+
+#[test]
+fn a_verification_finds_the_loss_of_a_segment_that_was_archived_after_the_latest_checkpoint() {
+    let mut simulation = start_simulation(|config| {
+        (config.archive_after, config.backup_checkpoint_bytes) = (Duration::from_secs(1), u64::MAX);
+        config.scrub_interval = Duration::from_hours(1);
+    });
+    let list_names = |simulation: &Simulation, directory: &str| -> Vec<_> {
+        let names = simulation.get_bucket().copy_objects().into_keys();
+        names.filter(|name| name.contains(directory)).collect()
+    };
+    simulation.run_for(MAX_STALL).unwrap();
+    let checkpoint_names = list_names(&simulation, "shard-0/checkpoints/");
+    let older_names = list_names(&simulation, "/shard-0/");
+    simulation.run_for(Duration::from_secs(20)).unwrap();
+    let mut names = list_names(&simulation, "/shard-0/").into_iter();
+    let name =
+        names.find(|name| name.ends_with(".segment") && !older_names.contains(name)).unwrap();
+    simulation.run_for(Duration::from_secs(5)).unwrap();
+    simulation.verify_backup().unwrap();
+
+    simulation.get_bucket().apply_change((name.clone(), Some(vec![0].into())));
+    simulation.verify_backup().unwrap_err();
+    assert_eq!(list_names(&simulation, "shard-0/checkpoints/"), checkpoint_names);
+    let backup = simulation.request_backup(BackupRequest::GetStatus).unwrap();
+    let [object] = &backup.groups[&SHARD].damaged_objects[..] else { panic!("{backup:?}") };
+    assert!(name.ends_with(&object.name), "{object:?}");
+}
