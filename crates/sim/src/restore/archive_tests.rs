@@ -197,6 +197,7 @@ fn a_restore_reaches_the_times_before_lost_batches_and_omits_none_silently() {
         if *name == names[0]
             && result.as_ref().is_ok_and(|restore| restore.config.time == latest_time)
         {
+            simulation.check_restore(&bucket, result.unwrap()).unwrap();
             continue;
         }
         let error = result.unwrap_err().to_string();

@@ -28,8 +28,8 @@ const SEALS_PER_SEGMENT: u64 = 2;
 
 /// Records the reads of an archive, and can hold them until enough are in flight.
 #[derive(Default)]
-struct ObservedArchive {
-    inner: MemoryArchive,
+pub struct ObservedArchive {
+    pub inner: MemoryArchive,
     reads: Mutex<Reads>,
     read_started: Condvar,
 }
@@ -40,11 +40,22 @@ struct Reads {
     size_bytes: u64,
     /// No read completes before this many have started. Reads are serial while it is 0.
     required_count: usize,
+    /// Whether a read of part of an object is neither counted nor held.
+    ignores_partial_reads: bool,
     /// Dropped by the first read.
     guard: Option<Arc<ReadGuard>>,
 }
 
 impl ObservedArchive {
+    /// Holds the next reads of whole objects until `required_count` of them are in flight.
+    pub fn require_concurrent_downloads(&self, required_count: usize) {
+        self.reset_reads(Reads { required_count, ignores_partial_reads: true, ..Reads::default() });
+    }
+
+    pub fn get_read_count(&self) -> usize {
+        self.reads.lock().unwrap().count
+    }
+
     fn reset_reads(&self, reads: Reads) -> Reads {
         std::mem::replace(&mut self.reads.lock().unwrap(), reads)
     }
@@ -53,6 +64,12 @@ impl ObservedArchive {
 impl Archive for ObservedArchive {
     fn read_range(&self, name: &str, range: Range<u64>) -> io::Result<Bytes> {
         let mut reads = self.reads.lock().unwrap();
+        let is_partial = |content: &Bytes| range != (0..content.len() as u64);
+        if reads.ignores_partial_reads
+            && self.inner.objects.lock().get(name).is_some_and(is_partial)
+        {
+            return self.inner.read_range(name, range);
+        }
         (reads.count, reads.guard) = (reads.count + 1, None);
         reads.size_bytes += range.end - range.start;
         self.read_started.notify_all();
