@@ -10,6 +10,8 @@
 //!
 //! A job also needs credit for the memory that it is expected to allocate. An application always gets
 //! [`MIN_SHARE_BYTES`] or one job, because an instance becomes idle and evictable only after its migration.
+//! A job that needs more than the free memory therefore starts only when its application runs no other. Once its flow is
+//! throttled, the application's other flows wait for it.
 
 use std::{
     collections::{BTreeMap, VecDeque},
@@ -96,6 +98,8 @@ pub struct GuestPool {
     application_credit_bytes: ApplicationTable<usize>,
     /// Of all running jobs.
     credit_bytes: usize,
+    /// The flows that have had a waiting workload and no job for [`THROTTLE_DELAY`], so they lack credit.
+    starved_flows: Vec<FlowKey>,
     /// The workload that may start a job ahead of those that wait.
     grant: Option<(Tier, WorkloadAddress)>,
 }
@@ -104,7 +108,15 @@ impl GuestPool {
     pub fn new(thread_count: usize) -> Self {
         let (flows, running_counts, application_credit_bytes, credit_bytes, grant) =
             Default::default();
-        Self { thread_count, flows, running_counts, application_credit_bytes, credit_bytes, grant }
+        Self {
+            thread_count,
+            flows,
+            running_counts,
+            application_credit_bytes,
+            credit_bytes,
+            starved_flows: Vec::new(),
+            grant,
+        }
     }
 
     fn has_thread(&self, key: FlowKey, flow: &Flow) -> bool {
@@ -122,8 +134,13 @@ impl GuestPool {
             || (self.running_counts[key.tier as usize] < limit && !follows_live_flow())
     }
 
-    fn has_credit(&self, app: AppId, credit_bytes: usize, free_bytes: usize) -> bool {
-        let held_bytes = self.application_credit_bytes.get(app);
+    fn has_credit(&self, key: FlowKey, credit_bytes: usize, free_bytes: usize) -> bool {
+        if self.starved_flows.iter().any(|starved| starved.app == key.app)
+            && !self.starved_flows.contains(&key)
+        {
+            return false;
+        }
+        let held_bytes = self.application_credit_bytes.get(key.app);
         held_bytes == 0
             || held_bytes + credit_bytes <= MIN_SHARE_BYTES
             || self.credit_bytes + credit_bytes <= free_bytes
@@ -145,7 +162,7 @@ impl GuestPool {
         let is_open = |flow: &Flow| flow.waiting.is_empty() && self.has_thread(key, flow);
         self.grant == Some((key.tier, address))
             || (self.flows.get(&key).is_none_or(is_open)
-                && self.has_credit(key.app, credit_bytes, free_bytes))
+                && self.has_credit(key, credit_bytes, free_bytes))
     }
 
     /// A thread that wakes up waits for one with a higher nice value, but not for one of the idle
@@ -216,12 +233,20 @@ impl GuestPool {
     }
 
     /// Ends the previous grant, and lets the next waiting workload start a job.
-    pub fn grant_next(&mut self, free_bytes: usize) -> Option<(FlowKey, WorkloadAddress)> {
+    pub fn grant_next(
+        &mut self,
+        now: MonotonicTime,
+        free_bytes: usize,
+    ) -> Option<(FlowKey, WorkloadAddress)> {
         self.grant = None;
+        let is_starved = |(_, flow): &(&FlowKey, &Flow)| {
+            flow.running_count == 0 && flow.progress_at + THROTTLE_DELAY <= now
+        };
+        self.starved_flows = self.flows.iter().filter(is_starved).map(|(key, _)| *key).collect();
         let is_ready = |(key, flow): &(&FlowKey, &Flow)| {
             flow.waiting.front().is_some_and(|next| {
                 self.has_thread(**key, flow)
-                    && self.has_credit(key.app, next.credit_bytes, free_bytes)
+                    && self.has_credit(**key, next.credit_bytes, free_bytes)
             })
         };
         let (&key, _) = (self.flows.iter().filter(is_ready))
@@ -288,9 +313,40 @@ mod tests {
         let requests = [0, 1].map(|app| JobRequest { flow: to_key(app), credit_bytes: 300 << 20 });
         assert_eq!(requests.map(|request| submit_requests(&mut pool, request, 10)), [3, 1]);
         pool.record_end(NOW, requests[0]);
-        assert_eq!(pool.grant_next(FREE_BYTES), None);
+        assert_eq!(pool.grant_next(NOW, FREE_BYTES), None);
         pool.record_end(NOW, requests[0]);
-        assert!(pool.grant_next(FREE_BYTES).is_some());
+        assert!(pool.grant_next(NOW, FREE_BYTES).is_some());
+    }
+
+    #[test]
+    fn a_job_above_the_free_memory_starts_beside_overlapping_short_jobs() {
+        let mut pool = GuestPool::new(16);
+        let [short, foreign] = [0, 1].map(|app| JobRequest {
+            flow: FlowKey { tier: Tier::Short, ..to_key(app) },
+            credit_bytes: 1 << 20,
+        });
+        let migration = JobRequest { flow: to_key(0), credit_bytes: 2 * FREE_BYTES };
+        assert_eq!(submit_requests(&mut pool, short, 2), 2);
+        assert_eq!(submit_requests(&mut pool, migration, 2), 0);
+        let (address, mut now) = ((GroupId(0), WorkloadIndex(9)), NOW + THROTTLE_DELAY);
+        assert_eq!(pool.grant_next(NOW, FREE_BYTES), None);
+        assert!(pool.can_start_job(short, address, FREE_BYTES));
+
+        assert_eq!(pool.grant_next(now, FREE_BYTES), None);
+        for _ in 0..2 {
+            pool.record_end(now, short);
+            assert!(!pool.can_start_job(short, address, FREE_BYTES));
+            assert!(pool.can_start_job(foreign, address, FREE_BYTES));
+            pool.add_waiter(now, short, address);
+        }
+        // The flows then take turns.
+        for request in [migration, short, migration, short] {
+            let granted_flow = pool.grant_next(now, FREE_BYTES).map(|(flow, _)| flow);
+            assert_eq!(granted_flow, Some(request.flow));
+            pool.record_start(now, request);
+            now = now + THROTTLE_DELAY;
+            pool.record_end(now, request);
+        }
     }
 
     #[test]
@@ -300,7 +356,7 @@ mod tests {
         assert_eq!([bulk, live].map(|request| submit_requests(&mut pool, request, 100)), [8, 1]);
         for _ in 0..7 {
             pool.record_end(NOW, bulk);
-            while pool.grant_next(FREE_BYTES).is_some() {
+            while pool.grant_next(NOW, FREE_BYTES).is_some() {
                 pool.record_start(NOW, live);
             }
         }
@@ -332,7 +388,7 @@ mod tests {
         assert_eq!(request_jobs(&mut pool, 1, 1000), 1);
         for _ in 0..20 {
             pool.record_end(NOW, to_request(0));
-            while let Some((_, (shard, _))) = pool.grant_next(FREE_BYTES) {
+            while let Some((_, (shard, _))) = pool.grant_next(NOW, FREE_BYTES) {
                 pool.record_start(NOW, to_request(shard.0));
             }
         }

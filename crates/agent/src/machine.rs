@@ -233,7 +233,7 @@ impl Agent {
     fn grant_threads(&mut self, now: MonotonicTime, network: &mut dyn Network) -> bool {
         for _ in 0..MAX_GRANTS_PER_POLL {
             let free_bytes = self.host.memory.get_free_bytes();
-            let Some((flow, (shard, workload))) = self.host.guest_pool.grant_next(free_bytes)
+            let Some((flow, (shard, workload))) = self.host.guest_pool.grant_next(now, free_bytes)
             else {
                 return false;
             };
