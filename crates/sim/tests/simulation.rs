@@ -53,7 +53,6 @@ fn keeps_every_promise_through_an_upgrade_under_random_faults() {
 #[test]
 fn restores_the_backup_under_random_faults() {
     let mut summaries = run_seeds(0..40, Variant::Restore);
-    assert!(summaries.iter().all(|summary| summary.counts["backup states restored"] > 0));
     for event in [
         "interrupted restores of a node",
         "restores that skipped a failed one",
@@ -65,6 +64,7 @@ fn restores_the_backup_under_random_faults() {
     ] {
         run_until_event(&mut summaries, Variant::Restore, event);
     }
+    assert!(summaries.iter().all(|summary| summary.counts["backup states restored"] > 0));
 }
 
 #[test]

@@ -146,7 +146,8 @@ impl WorkloadChecker<'_> {
     }
 
     /// Requires every delta after the last of `snapshots`. Between two of them, requires all deltas
-    /// unless they are few and each has several inputs.
+    /// unless they are few and each has several inputs. Only the first of those, which an earlier final segment
+    /// holds, can remain.
     fn check_thinned_deltas(&self, start: u64, snapshots: &[SnapshotRecord]) -> CheckResult {
         let mut after = start;
         for through in snapshots.iter().map(get_snapshot_offset).filter(|offset| *offset > start) {
@@ -161,7 +162,7 @@ impl WorkloadChecker<'_> {
             let actual: Vec<_> = batch.iter().map(Result::unwrap).collect();
             let is_cheap = expected.len() <= 28
                 && expected.iter().all(|delta| delta.start + 1 < delta.end.next_input_offset);
-            assert!(actual.iter().all(|delta| expected.contains(delta)), "{query:?}");
+            assert!(expected.starts_with(&actual), "{query:?}");
             assert!(actual == expected || is_cheap, "{query:?}");
             after = through;
         }
