@@ -27,6 +27,7 @@ mod port;
 mod preloader;
 mod priority;
 mod refold;
+mod report_pacing;
 mod schedule;
 mod scope;
 mod shard;

@@ -9,6 +9,8 @@ use tailfold_protocol::{
     message::Message,
 };
 
+use crate::report_pacing::ReportPacing;
+
 const BULK_REDIAL_DELAY: Duration = Duration::from_millis(100);
 /// After a failed dial, transfers use the main connection for this long.
 const BULK_FALLBACK_DURATION: Duration = Duration::from_secs(60);
@@ -33,6 +35,7 @@ pub struct Port {
     pub report: Report,
     /// Whether the leader expects a report even if it has no steps and no notices.
     pub is_report_due: bool,
+    pub pacing: ReportPacing,
     /// Reused for the outputs of each step.
     pub scratch: Vec<u8>,
     /// The workloads whose assignment was requested and has not arrived.
@@ -55,6 +58,7 @@ impl Port {
             are_deltas_enabled: false,
             report,
             is_report_due: true,
+            pacing: ReportPacing::default(),
             scratch,
             requested_assignments: BTreeMap::new(),
             large_steps: Default::default(),
@@ -108,11 +112,15 @@ impl Port {
     }
 
     pub fn send_message(
-        &self,
+        &mut self,
         network: &mut dyn Network,
         connection: ConnectionId,
         message: AgentMessage,
     ) {
+        // The message can depend on a step or a notice.
+        if self.pacing.is_report_waiting() {
+            self.send_report(network);
+        }
         network.send(connection, &Message::Agent { shard: self.shard, message });
     }
 
@@ -134,15 +142,32 @@ impl Port {
         request
     }
 
+    fn has_report(&self) -> bool {
+        self.is_report_due || !self.report.steps.is_empty() || !self.report.notices.is_empty()
+    }
+
+    /// Sends the report, or returns until when it waits for the steps of further jobs.
+    pub fn poll_report(
+        &mut self,
+        now: MonotonicTime,
+        network: &mut dyn Network,
+        has_jobs: bool,
+    ) -> Option<MonotonicTime> {
+        let deadline = self.has_report().then(|| self.pacing.poll_deadline(now, has_jobs))?;
+        if deadline.is_none() {
+            self.send_report(network);
+        }
+        deadline
+    }
+
     /// Sends the report unless it is empty and not due.
     pub fn send_report(&mut self, network: &mut dyn Network) {
-        let report = &mut self.report;
-        if !std::mem::take(&mut self.is_report_due)
-            && report.steps.is_empty()
-            && report.notices.is_empty()
-        {
+        if !self.has_report() {
             return;
         }
+        self.is_report_due = false;
+        self.pacing.record_report();
+        let report = &mut self.report;
         let message = AgentMessage::Report(std::mem::take(report));
         let message = Message::Agent { shard: self.shard, message };
         network.send(self.main, &message);
@@ -150,6 +175,7 @@ impl Port {
             *report = sent;
             report.steps.0.clear();
             report.notices.clear();
+            report.has_immediate_steps = false;
             report.lagging_standbys.clear();
             (report.load, report.usage, report.application_memory_bytes) = (None, None, None);
         }

@@ -3,7 +3,9 @@
 //! Messages take none of that credit, so they delay no producer. Their senders wait for them, and
 //! a held sender takes none either, because it waits for a receiver and not for the agents.
 
-use tailfold_protocol::AppId;
+use std::{collections::BTreeMap, time::Duration};
+
+use tailfold_protocol::{AppId, MonotonicTime, WorkloadIndex};
 
 use crate::route::Route;
 
@@ -12,6 +14,27 @@ const MAX_BACKLOG_PER_WORKLOAD: u32 = 2048;
 const MAX_BACKLOG_COUNT: u64 = 32_768;
 /// The limit while an agent is saturated, without the limit for each workload.
 const MAX_SATURATED_BACKLOG_COUNT: u64 = 6144;
+/// A workload that processes this many inputs within `FAST_PERIOD` is fast for the next such period.
+const FAST_INPUT_COUNT: u32 = 8192;
+const FAST_PERIOD: Duration = Duration::from_millis(50);
+/// With one further batch, this is within what a shard keeps digests of and an agent keeps in memory.
+/// Beyond that both read the inputs from the store again, which halves the workload's rate.
+const MAX_FAST_BACKLOG_COUNT: u32 = 24_576;
+
+/// A workload with more than `MAX_BACKLOG_PER_WORKLOAD` waiting inputs.
+///
+/// A fast one takes inputs about as quickly as its shard can save them, so its application's appends
+/// can wait for it. They wait for no other.
+struct HotWorkload {
+    app: AppId,
+    backlog_count: u32,
+    period_start: MonotonicTime,
+    /// Since `period_start`.
+    processed_count: u32,
+    /// The highest `backlog_count` that appends may cause, while the workload is fast. An excess over
+    /// `MAX_FAST_BACKLOG_COUNT` falls by half of the processed inputs, so the appends never stop.
+    limit: Option<u32>,
+}
 
 /// An application's waiting inputs in the workloads that are neither paused nor stalled.
 #[derive(Clone, Copy, Default)]
@@ -60,6 +83,8 @@ impl Backlog {
 #[derive(Default)]
 pub(crate) struct Backlogs {
     backlogs: Vec<Backlog>,
+    hot_workloads: BTreeMap<WorkloadIndex, HotWorkload>,
+    now: MonotonicTime,
     pub has_backpressure: bool,
 }
 
@@ -83,6 +108,40 @@ impl Backlogs {
         backlog.count_route(route, |total, count| total - count);
         update(route);
         backlog.count_route(route, |total, count| total + count);
+    }
+
+    /// Records that the workload's waiting inputs have changed from `previous_count` to `backlog_count`.
+    #[inline]
+    pub fn record_backlog_change(
+        &mut self,
+        (app, index): (AppId, WorkloadIndex),
+        previous_count: u32,
+        backlog_count: u32,
+    ) {
+        if previous_count.max(backlog_count) <= MAX_BACKLOG_PER_WORKLOAD {
+            return;
+        }
+        let workload = self.hot_workloads.entry(index).or_insert(HotWorkload {
+            app,
+            backlog_count,
+            period_start: self.now,
+            processed_count: 0,
+            limit: None,
+        });
+        let processed_count = previous_count.saturating_sub(backlog_count);
+        workload.backlog_count = backlog_count;
+        workload.processed_count = workload.processed_count.saturating_add(processed_count);
+        workload.limit = workload.limit.map(|limit| limit.saturating_sub(processed_count / 2));
+        if workload.processed_count >= FAST_INPUT_COUNT {
+            (workload.period_start, workload.processed_count) = (self.now, 0);
+            workload.limit.get_or_insert(backlog_count.saturating_add(FAST_INPUT_COUNT / 2));
+        }
+    }
+
+    /// Forgets the hot workloads that were not fast in their period.
+    pub fn set_time(&mut self, now: MonotonicTime) {
+        self.now = now;
+        self.hot_workloads.retain(|_, workload| now < workload.period_start + FAST_PERIOD);
     }
 
     #[inline]
@@ -114,6 +173,16 @@ impl Backlogs {
             backlog.credit = has_agent.then_some(credit);
             self.has_backpressure |= is_saturated || backlog.credit == Some(0);
         }
+        for workload in self.hot_workloads.values() {
+            if let Some(limit) = workload.limit
+                && let Some(credit) = &mut self.backlogs[workload.app.0 as usize].credit
+            {
+                let count =
+                    limit.max(MAX_FAST_BACKLOG_COUNT).saturating_sub(workload.backlog_count);
+                *credit = u64::min(*credit, count.into());
+                self.has_backpressure |= *credit == 0;
+            }
+        }
     }
 }
 
@@ -124,6 +193,37 @@ mod tests {
     fn add_workload(backlogs: &mut Backlogs, app: u32, input_count: u32) {
         let set_count = |route: &mut Route| route.backlog_count = input_count;
         backlogs.update_route(AppId(app), &mut Route::default(), set_count);
+    }
+
+    /// Changes one workload's backlog to each count after 10 ms, and returns its application's credits.
+    fn list_hot_credits<const N: usize>(backlog_counts: [u32; N]) -> [u64; N] {
+        let (mut backlogs, mut route) = (Backlogs::default(), Route::default());
+        backlog_counts.map(|count| {
+            backlogs.set_time(backlogs.now + Duration::from_millis(10));
+            let previous_count = route.backlog_count;
+            backlogs.update_route(AppId(0), &mut route, |route| route.backlog_count = count);
+            backlogs.record_backlog_change((AppId(0), WorkloadIndex(7)), previous_count, count);
+            backlogs.update_credits(true, false);
+            backlogs.get_backlog(AppId(0)).credit.unwrap()
+        })
+    }
+
+    #[test]
+    fn appends_wait_for_a_hot_workload_only_while_it_is_fast() {
+        let credits = list_hot_credits([15_000, 5000, 24_576, 24_000, 24_576, 24_576, 24_576]);
+        assert_eq!(credits, [30_720, 19_576, 0, 576, 0, 0, 30_720]);
+    }
+
+    #[test]
+    fn no_append_waits_for_a_slow_workload() {
+        let counts: [u32; 20] = std::array::from_fn(|index| 100_000 - 1000 * index as u32);
+        assert_eq!(list_hot_credits(counts), [30_720; 20]);
+    }
+
+    #[test]
+    fn appends_continue_at_half_the_rate_of_a_fast_workload_with_a_long_backlog() {
+        let credits = list_hot_credits([900_000, 890_000, 894_096, 884_096, 889_096, 879_096]);
+        assert_eq!(credits, [30_720, 4096, 0, 5000, 0, 5000]);
     }
 
     #[test]

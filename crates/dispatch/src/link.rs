@@ -11,16 +11,23 @@ use tailfold_protocol::{
     codec::batch::measure_batch,
     delay::{ConfirmedTimer, TimeoutPolicy},
     deployment::Deployment,
+    machine::Network,
     message::Message,
     release::find_page_length,
     version::FormatVersion,
 };
 use tailfold_service::Context;
 
-use crate::health::{Health, Status};
+use crate::{
+    Dispatcher,
+    health::{Health, Status},
+};
 
 /// The longest time for which verdicts wait for an input to share their frame.
 const MAX_PIGGYBACK_DELAY: Duration = Duration::from_millis(20);
+/// An agent's reports are deferred once this many more of its answers have lacked immediate steps than
+/// have had some.
+const DEFERRAL_ANSWER_COUNT: u8 = 16;
 const MIN_REDIAL_DELAY: Duration = Duration::from_millis(50);
 const MAX_REDIAL_DELAY: Duration = Duration::from_secs(1);
 
@@ -64,6 +71,13 @@ pub(crate) struct Channel {
     answer_times: (Duration, u32),
     /// The answer times of the last two answered batches.
     latest_answer_times: [Duration; 2],
+    /// Rises with each answer without immediate steps, up to `DEFERRAL_ANSWER_COUNT`, and otherwise falls.
+    empty_answer_count: u8,
+    /// Whether the agent folds in jobs, as for expensive inputs. No round then waits for its steps. It
+    /// sends one report in each round, which is read at the start of the next.
+    is_deferred: bool,
+    /// The last [`AgentMessage::ReportInterval`].
+    report_interval: Duration,
     /// One bit for each of the last eight ticks with an answer, set if it was slow. Bit 0 is the latest.
     pub slow_ticks: u8,
     pub saturated_apps: Vec<AppId>,
@@ -197,11 +211,40 @@ impl Channel {
         self.unanswered.front().map(|(_, sent_at)| *sent_at)
     }
 
-    /// Returns whether a batch needs an answer, which is likely to take less than `limit`.
+    /// Returns whether a batch needs an answer, which is likely to have steps and to take less than `limit`.
     pub fn expects_answer(&self, now: MonotonicTime, limit: Duration) -> bool {
         let queued_since = (self.urgency == Urgency::NeedsAnswer).then_some(now);
         self.get_unanswered_since().or(queued_since).is_some_and(|since| now < since + limit)
             && self.latest_answer_times.iter().any(|time| *time < limit)
+            && !self.is_deferred
+    }
+
+    fn update_deferral(&mut self, network: &mut dyn Network, message: &AgentMessage) {
+        let Some(connection) = self.connection else { return };
+        self.empty_answer_count = match message {
+            AgentMessage::Report(report) => {
+                let version = network.get_wire_version(connection);
+                let size_bytes =
+                    self.convert_acknowledged_bytes(version, report.acknowledged_bytes);
+                if version < FormatVersion::V5
+                    || self.unanswered.front().is_none_or(|(end, _)| *end > size_bytes)
+                {
+                    return;
+                }
+                match report.has_immediate_steps {
+                    true => self.empty_answer_count.saturating_sub(1),
+                    false => DEFERRAL_ANSWER_COUNT.min(self.empty_answer_count + 1),
+                }
+            }
+            // A restore takes many round trips.
+            AgentMessage::HistoryRequest { .. } => 0,
+            _ => return,
+        };
+        let threshold = if self.is_deferred { 1 } else { DEFERRAL_ANSWER_COUNT };
+        let is_deferred = self.empty_answer_count >= threshold;
+        if std::mem::replace(&mut self.is_deferred, is_deferred) != is_deferred {
+            network.set_deferrable(connection, is_deferred);
+        }
     }
 
     /// Converts an agent's count of acknowledged bytes to the unit of `sent_bytes`.
@@ -264,6 +307,10 @@ impl Channel {
     }
 
     pub fn flush_outbox(&mut self, context: &mut Context<'_>, committed_time: Timestamp) {
+        let interval = context.consensus.get_proposal_interval() * u32::from(self.is_deferred);
+        if std::mem::replace(&mut self.report_interval, interval) != interval {
+            self.send_message(context, AgentMessage::ReportInterval(interval));
+        }
         self.outbox.push(&FeedItem::CommittedThrough(committed_time));
         let established = self.connection.filter(|id| context.network.is_established(*id));
         self.count_outbox(established.map(|id| context.network.get_wire_version(id)));
@@ -310,11 +357,96 @@ impl Channel {
     }
 }
 
+impl Dispatcher {
+    /// Decides from an agent's `message` whether its next ones wake the lane. Call it before
+    /// [`Self::handle_message`].
+    pub fn update_deferral(
+        &mut self,
+        network: &mut dyn Network,
+        connection: ConnectionId,
+        message: &AgentMessage,
+    ) {
+        if let Some(index) = self.find_link(connection) {
+            self.router.agent_table.get_link_mut(index).channel.update_deferral(network, message);
+        }
+    }
+}
+
 #[cfg(test)]
 mod tests {
-    use tailfold_protocol::InputOffset;
+    use tailfold_protocol::{InputOffset, agent::Report, machine::Target};
 
     use super::*;
+
+    /// Records the changes of deferral.
+    struct Deferrals(FormatVersion, Vec<bool>);
+
+    impl Network for Deferrals {
+        fn connect(&mut self, _: &Target) -> ConnectionId {
+            unreachable!("the channel has a connection")
+        }
+
+        fn send(&mut self, _: ConnectionId, _: &Message) {}
+
+        fn flush(&mut self) {}
+
+        fn close(&mut self, _: ConnectionId) {}
+
+        fn get_queued_bytes(&self, _: ConnectionId) -> usize {
+            0
+        }
+
+        fn is_established(&self, _: ConnectionId) -> bool {
+            true
+        }
+
+        fn get_wire_version(&self, _: ConnectionId) -> FormatVersion {
+            self.0
+        }
+
+        fn set_deferrable(&mut self, _: ConnectionId, is_deferrable: bool) {
+            self.1.push(is_deferrable);
+        }
+    }
+
+    #[test]
+    fn no_round_waits_for_an_agent_whose_answers_lack_immediate_steps() {
+        let create_answer = |acknowledged_bytes, has_immediate_steps| {
+            AgentMessage::Report(Report {
+                acknowledged_bytes,
+                has_immediate_steps,
+                ..Report::default()
+            })
+        };
+        let restore_request = AgentMessage::HistoryRequest {
+            workload: WorkloadIndex(0),
+            from: None,
+            end: InputOffset(1),
+            limit_bytes: 1,
+            is_bulk: false,
+            accepts_deltas: false,
+        };
+        let phases = [
+            (create_answer(0, false), 100, false),
+            (create_answer(1, false), DEFERRAL_ANSWER_COUNT - 1, false),
+            (create_answer(1, false), 100, true),
+            (create_answer(1, true), DEFERRAL_ANSWER_COUNT - 1, true),
+            (create_answer(1, true), 1, false),
+            (create_answer(1, false), DEFERRAL_ANSWER_COUNT, true),
+            (restore_request, 1, false),
+        ];
+        for (version, change_count) in [(FormatVersion::V4, 0), (FormatVersion::V5, 4)] {
+            let (now, network) = (MonotonicTime(0), &mut Deferrals(version, Vec::new()));
+            let (connection, unanswered) = (Some(ConnectionId(1)), [(1, now)].into());
+            let mut channel = Channel { connection, unanswered, ..Channel::default() };
+            for (index, (message, count, is_deferred)) in phases.iter().enumerate() {
+                (0..*count).for_each(|_| channel.update_deferral(network, message));
+                let is_awaited = channel.expects_answer(now, Duration::from_millis(1));
+                assert_eq!(is_awaited, !is_deferred || change_count == 0, "phase {index}");
+            }
+            assert_eq!(network.1, [true, false, true, false][..change_count]);
+        }
+    }
 
     #[test]
     fn an_agent_of_each_live_version_acknowledges_exactly_what_was_sent() {

@@ -51,6 +51,7 @@ impl Router {
 
     pub fn set_time(&mut self, now: MonotonicTime) {
         self.tick = to_tick(now);
+        self.backlogs.set_time(now);
     }
 
     #[inline]
@@ -221,6 +222,7 @@ impl Router {
         update: impl FnOnce(&mut Route),
     ) {
         let route = self.routes.get_route(&self.agent_table, index);
+        let previous_count = route.backlog_count;
         self.backlogs.update_route(workload.app, route, |route| {
             update(route);
             route.backlog_count = workload.count_runnable_inputs().try_into().unwrap_or(u32::MAX);
@@ -228,6 +230,8 @@ impl Router {
             route.stored_message_count = workload.waiting_message_count.min(route.backlog_count);
             route.is_woken &= route.backlog_count > 0;
         });
+        let id = (workload.app, index);
+        self.backlogs.record_backlog_change(id, previous_count, route.backlog_count);
         route.watch_if_needed(index, &mut self.watched);
         if is_progress || route.progress_tick == 0 {
             route.progress_tick = self.tick;

@@ -2,11 +2,11 @@
 //!
 //! A commit costs a WAL write and several frames and wake-ups on every replica, whatever its size.
 //! Under load all leaders therefore propose at multiples of one interval, so that they share those
-//! costs. The loaded lanes of a node have the same interval, which is a multiple of the shorter ones,
-//! so they also share wake-ups and WAL writes. journal/interval-cost.md has the measurements.
+//! costs. The interval grows with the node's input rate, and is a power of two, so all lanes also share
+//! wake-ups and WAL writes. journal/rounds.md has the measurements.
 //!
-//! A loaded lane also lengthens its interval up to its commit latency. Slow commits mean a distant
-//! or congested peer, which more frequent proposals slow further; see journal/scaling.md.
+//! A lane that has an interval also lengthens it up to its commit latency. Slow commits mean a saturated
+//! lane, or a distant or congested peer, which more frequent proposals slow further; see journal/scaling.md.
 
 use std::{
     ops::RangeInclusive,
@@ -19,16 +19,13 @@ use std::{
 
 use crate::TICKS_PER_SECOND;
 
-/// The lowest rate of a lane in inputs per second for each interval in microseconds, descending. An
-/// interval applies from the rate at which it saves most commits.
-const LIGHT_LOAD_INTERVALS: [(u64, u64); 2] = [(1_800, 1024), (1_200, 512)];
-/// From this rate on, a lane has one of the `NODE_INTERVALS`.
-const LOADED_LANE_RATE: u64 = 2_500;
-/// Like `LIGHT_LOAD_INTERVALS`, by the rate of the whole node.
-const NODE_INTERVALS: [(u64, u64); 2] = [(100_000, 4096), (0, 3072)];
-/// The rate of a lane that is nearly saturated although its leaderships are divided, and the interval
-/// that makes its steps larger.
-const SATURATED_LANE_INTERVAL: (u64, u64) = (380_000, 8192);
+/// The node's inputs per second for each microsecond of the interval. A client that waits for each
+/// answer reaches only a rate at which the interval is about as long as its round trip.
+const INPUT_RATE_PER_MICROSECOND: u64 = 6;
+/// A shorter interval would collect too few inputs to save a commit, so the lane has none.
+const MIN_INTERVAL_US: u64 = 512;
+/// The longest interval that the rate alone causes.
+const LOADED_INTERVAL_US: u64 = 4096;
 const RATE_SMOOTHING_TICKS: u64 = 4;
 /// The rate at which a frame waits about 1 ms for a leader's event loop. The wait grows with its square.
 const INPUTS_PER_SECOND_AT_1_MS: u64 = 60_000;
@@ -48,11 +45,6 @@ impl NodeInputRate {
         let change = rate.wrapping_sub(previous_rate);
         self.0.fetch_add(change, Ordering::Relaxed).wrapping_add(change)
     }
-}
-
-fn find_interval_us(intervals: &[(u64, u64)], inputs_per_second: u64) -> Option<u64> {
-    let row = intervals.iter().find(|(min_rate, _)| inputs_per_second >= *min_rate);
-    row.map(|(_, interval_us)| *interval_us)
 }
 
 #[derive(Default)]
@@ -86,14 +78,13 @@ impl ProposalInterval {
         let lane_rate = (history + rate) / RATE_SMOOTHING_TICKS;
         let previous_rate = std::mem::replace(&mut self.inputs_per_second, lane_rate);
         let node_rate = self.node_rate.replace_lane_rate(previous_rate, lane_rate);
-        let base_interval_us = match lane_rate {
-            ..LOADED_LANE_RATE => find_interval_us(&LIGHT_LOAD_INTERVALS, lane_rate),
-            _ => find_interval_us(&[SATURATED_LANE_INTERVAL], lane_rate)
-                .or(find_interval_us(&NODE_INTERVALS, node_rate)),
+        let interval_us = match node_rate / INPUT_RATE_PER_MICROSECOND {
+            ..MIN_INTERVAL_US => 0,
+            interval_us => {
+                let commit_latency_us = self.commit_latency.as_micros() as u64;
+                1 << interval_us.min(LOADED_INTERVAL_US).max(commit_latency_us).ilog2()
+            }
         };
-        let min_interval_us = 1 << self.commit_latency.as_micros().max(1).ilog2();
-        let interval_us =
-            base_interval_us.map_or(0, |interval_us| interval_us.max(min_interval_us));
         self.interval = Duration::from_micros(interval_us).max(*bounds.start()).min(*bounds.end());
     }
 
@@ -130,20 +121,20 @@ mod tests {
 
     #[test]
     fn follows_the_commit_latency_only_under_load() {
-        assert_eq!(compute_interval_us(1500, &[5000; 500]), 4096);
-        assert_eq!(compute_interval_us(1500, &[100_000; 500]), 8192);
+        assert_eq!(compute_interval_us(4000, &[5000; 500]), 4096);
+        assert_eq!(compute_interval_us(4000, &[100_000; 500]), 8192);
         assert_eq!(compute_interval_us(100, &[5000; 500]), 0);
     }
 
     #[test]
-    fn the_loaded_lanes_of_a_node_have_one_interval() {
+    fn the_lanes_of_a_node_have_one_interval() {
         let node_rate = NodeInputRate::default();
         let mut lanes = [(); 3].map(|()| ProposalInterval::new(node_rate.clone()));
         for (rates, expected_us) in [
-            ([3_000, 20_000, 100], [3072, 3072, 0]),
-            ([3_000, 110_000, 2_000], [4096, 4096, 1024]),
-            ([3_000, 400_000, 0], [4096, 8192, 0]),
-            ([3_000, 0, 0], [3072, 0, 0]),
+            ([2_000, 2_000, 100], 512),
+            ([5_000, 5_000, 4_000], 2048),
+            ([3_000, 400_000, 0], LOADED_INTERVAL_US.into()),
+            ([3_000, 0, 0], 0),
         ] {
             for _ in 0..100 {
                 for (lane, rate) in lanes.iter_mut().zip(rates) {
@@ -152,15 +143,15 @@ mod tests {
                 }
             }
             let actual_us = lanes.each_ref().map(|lane| lane.get_interval().as_micros());
-            assert_eq!(actual_us, expected_us, "rates={rates:?}");
+            assert_eq!(actual_us, [expected_us; 3], "rates={rates:?}");
         }
     }
 
     #[test]
     fn ignores_one_slow_commit() {
         let mut latencies_us = vec![500; 500];
-        let expected_us = compute_interval_us(1500, &latencies_us);
+        let expected_us = compute_interval_us(4000, &latencies_us);
         latencies_us.push(20_000_000);
-        assert_eq!(compute_interval_us(1500, &latencies_us), expected_us);
+        assert_eq!(compute_interval_us(4000, &latencies_us), expected_us);
     }
 }

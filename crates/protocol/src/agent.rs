@@ -51,7 +51,7 @@ pub enum AgentMessage {
     },
     /// From the leader: deployments that it has not yet sent on this connection, oldest first.
     Deployments(Vec<(AppId, Deployment)>),
-    /// From the leader. An agent reports at once after a batch with an input or an assignment.
+    /// From the leader. An agent answers a batch with an input or an assignment by a report.
     Feed(FeedBatch),
     /// From the agent, on either connection. `from` is the first input that the agent lacks, or
     /// `None` if it has no instance. The answer's inputs end at `end` or near `limit_bytes`.
@@ -84,6 +84,9 @@ pub enum AgentMessage {
     UploadRequest { app: AppId, size_bytes: u32, is_urgent: bool },
     /// From the leader, on the connection of the request.
     UploadGrant { app: AppId },
+    /// From the leader: it reads reports only at this interval, so one in each interval suffices. Zero,
+    /// as on a new connection, asks for each report at once.
+    ReportInterval(std::time::Duration),
 }
 
 /// One event that a leader pushes to an agent.
@@ -230,6 +233,9 @@ pub struct Report {
     /// The estimated size of each application's instances and buffers in all shards, every 2 s.
     #[serde(default, with = "crate::version::since_v5")]
     pub application_memory_bytes: Option<Vec<(AppId, u64)>>,
+    /// Whether the agent has folded an input on its arrival, so that the leader can wait for such steps.
+    #[serde(default, with = "crate::version::since_v5")]
+    pub has_immediate_steps: bool,
 }
 
 /// An event that an agent reports to a leader.

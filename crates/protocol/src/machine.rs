@@ -70,6 +70,11 @@ pub trait Network {
         0
     }
 
+    /// Sets whether the messages of an established `connection` can wait for the next multiple of
+    /// [`StateMachine::get_read_interval`]. At first only those of inbound connections from peers other
+    /// than log nodes can.
+    fn set_deferrable(&mut self, _connection: ConnectionId, _is_deferrable: bool) {}
+
     /// Returns the kernel's counts for `connection`, if it has any. Costs a system call.
     fn read_segment_counts(&self, _connection: ConnectionId) -> Option<SegmentCounts> {
         None
@@ -96,8 +101,8 @@ pub trait StateMachine {
 
     fn is_stopped(&self) -> bool;
 
-    /// Lets the driver read the inbound connections of peers other than log nodes only at multiples of
-    /// this interval, so that their messages cause no wake-ups. Zero asks for every message at once.
+    /// Lets the driver read [deferrable](Network::set_deferrable) connections only at multiples of this
+    /// interval, so that their messages cause no wake-ups. Zero asks for every message at once.
     fn get_read_interval(&self) -> Duration {
         Duration::ZERO
     }

@@ -62,9 +62,6 @@ pub trait Consensus {
     /// Counts applied inputs, whose rate determines the proposal interval.
     fn record_applied_inputs(&mut self, input_count: u64);
 
-    /// Asks the lane not to write or replicate its leaders' entries in the current poll.
-    fn delay_replication(&mut self);
-
     /// Returns the time that the last applied entry took to replicate.
     fn get_commit_latency(&self) -> Duration;
 
@@ -248,10 +245,17 @@ pub trait Service: Send {
     /// Completes every read barrier up to `barrier_id`.
     fn handle_read_barrier(&mut self, context: &mut Context<'_>, barrier_id: u64);
 
-    /// Runs in each lane poll, after committed entries are applied and before proposals are sent.
+    /// Runs after any other call, after a job of the lane, in each tick and at the returned deadline.
+    /// Committed entries are applied before it, and its proposals are sent after it.
     fn poll(&mut self, context: &mut Context<'_>) -> Option<MonotonicTime>;
 
-    /// Runs last in each lane poll, after all other messages are written. Does a bounded amount of work.
+    /// Returns until when the lane should not write or replicate, because the agents are about to send
+    /// the steps of the proposed inputs. Is read after each [`Self::poll`].
+    fn get_step_deadline(&self) -> Option<MonotonicTime> {
+        None
+    }
+
+    /// Follows each [`Self::poll`], after all other messages are written. Does a bounded amount of work.
     fn poll_background(&mut self, _context: &mut Context<'_>) -> Option<MonotonicTime> {
         None
     }

@@ -25,7 +25,6 @@ mod relay;
 mod restore_status;
 mod scans;
 mod status;
-mod step_wait;
 mod subscriptions;
 mod tenant_reader;
 mod timer_scheduler;
@@ -246,6 +245,10 @@ impl Service for Shard {
     fn poll(&mut self, context: &mut Context<'_>) -> Option<MonotonicTime> {
         let Some(leader) = &mut self.leader else { return self.forwarder.poll(context) };
         leader.poll(context, &self.state, &mut self.store, &mut self.last_barrier_id)
+    }
+
+    fn get_step_deadline(&self) -> Option<MonotonicTime> {
+        self.leader.as_ref()?.step_deadline
     }
 
     fn poll_background(&mut self, context: &mut Context<'_>) -> Option<MonotonicTime> {

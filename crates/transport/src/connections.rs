@@ -40,7 +40,7 @@ const MIN_CLOSED_BUFFER_BYTES: usize = 1 << 20;
 
 pub(crate) struct Connections {
     pub(crate) epoll: OwnedFd,
-    /// Holds the established connections that peers other than log nodes opened.
+    /// Holds the connections of [`Network::set_deferrable`].
     pub(crate) deferrable_epoll: OwnedFd,
     /// Events that the state machine has not received.
     pub(crate) events: VecDeque<Event>,
@@ -206,12 +206,8 @@ impl Connections {
                     let is_inbound = connection.is_inbound;
                     self.events.push_back(Event::Connected { connection: id, peer, is_inbound });
                     if peer.role != Role::Log && is_inbound && result.is_ok() {
-                        result = move_to_deferrable_set(
-                            &self.epoll,
-                            &self.deferrable_epoll,
-                            id,
-                            connection,
-                        );
+                        result =
+                            switch_epoll_set([&self.epoll, &self.deferrable_epoll], id, connection);
                     }
                 }
                 self.events.extend(messages.map(|message| Event::Message {
@@ -325,16 +321,17 @@ fn select_flags(connection: &Connection) -> EventFlags {
     if connection.awaits_writability { EventFlags::IN | EventFlags::OUT } else { EventFlags::IN }
 }
 
-fn move_to_deferrable_set(
-    epoll: &OwnedFd,
-    deferrable_epoll: &OwnedFd,
+/// Moves `connection` to the other of `sets`, which are the main one and the deferrable one.
+fn switch_epoll_set(
+    sets: [&OwnedFd; 2],
     id: ConnectionId,
     connection: &mut Connection,
 ) -> Result<(), ConnectionError> {
     let socket = connection.socket.as_ref().expect("an established connection has a socket");
-    epoll::delete(epoll, socket)?;
-    connection.is_deferrable = true;
-    Ok(epoll::add(deferrable_epoll, socket, EventData::new_u64(id.0), select_flags(connection))?)
+    epoll::delete(sets[usize::from(connection.is_deferrable)], socket)?;
+    connection.is_deferrable ^= true;
+    let set = sets[usize::from(connection.is_deferrable)];
+    Ok(epoll::add(set, socket, EventData::new_u64(id.0), select_flags(connection))?)
 }
 
 fn schedule_flush(flushes: &mut Vec<ConnectionId>, id: ConnectionId, connection: &mut Connection) {
@@ -429,6 +426,16 @@ impl Network for Connections {
 
     fn get_received_bytes(&self, id: ConnectionId) -> u64 {
         self.connections.get(&id).map_or(0, |connection| connection.received_bytes)
+    }
+
+    fn set_deferrable(&mut self, id: ConnectionId, is_deferrable: bool) {
+        if let Some(connection) = self.connections.get_mut(&id)
+            && connection.get_peer().is_some()
+            && connection.is_deferrable != is_deferrable
+        {
+            let result = switch_epoll_set([&self.epoll, &self.deferrable_epoll], id, connection);
+            self.close_on_error(id, result);
+        }
     }
 
     fn read_segment_counts(&self, id: ConnectionId) -> Option<SegmentCounts> {

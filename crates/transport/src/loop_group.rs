@@ -182,19 +182,23 @@ fn run_members(
     while !must_end.load(Ordering::Acquire)
         && let Some(deadline) = members.iter().flatten().map(|member| member.deadline).min()
     {
-        let timeout = match commit_batcher.has_deferred_jobs() {
+        let has_deferred_jobs = commit_batcher.has_deferred_jobs();
+        let timeout = match has_deferred_jobs {
             true => Duration::ZERO,
             false => deadline.duration_since(idle_since),
         };
         let ready_events = wait_for_events(&epoll, &mut buffer, timeout)?;
         let busy_since = Clock::read_monotonic_time();
-        if ready_events.is_empty() && deadline > busy_since {
+        if ready_events.is_empty() {
             commit_batcher.submit_jobs();
         }
+        // Only an event can add to the deferred write, so other work follows its start.
+        let runs_due_members = !has_deferred_jobs || ready_events.is_empty();
         for (token, entry) in (0..).zip(members.iter_mut()) {
             let is_ready = ready_events.iter().any(|event| event.data.u64() == token);
-            let Some(member) =
-                entry.as_mut().filter(|member| is_ready || member.deadline <= busy_since)
+            let Some(member) = entry
+                .as_mut()
+                .filter(|member| is_ready || (runs_due_members && member.deadline <= busy_since))
             else {
                 continue;
             };

@@ -1,6 +1,6 @@
 //! Derives a node's memory budget from its configuration, its machine and its cgroup.
 
-use std::path::Path;
+use std::{fs::File, os::unix::fs::FileExt, path::Path, sync::LazyLock};
 
 use serde::Deserialize;
 use sysinfo::{MemoryRefreshKind, Pid, ProcessRefreshKind, ProcessesToUpdate, RefreshKind, System};
@@ -89,7 +89,15 @@ fn read_memory_high_bytes(cgroups: &str, mounts: &str) -> Option<u64> {
 
 /// Returns the resident memory of process `pid` that no file backs, or `None` if it has exited.
 pub fn read_private_memory_bytes(pid: u32) -> Option<u64> {
-    let statm = std::fs::read_to_string(format!("/proc/{pid}/statm")).ok()?;
+    // An agent calls it on its event loop, where opening the file would cost twice as much as reading it.
+    static OWN_FILE: LazyLock<Option<File>> = LazyLock::new(|| File::open("/proc/self/statm").ok());
+    let file = match pid == std::process::id() {
+        true => OWN_FILE.as_ref()?,
+        false => &File::open(format!("/proc/{pid}/statm")).ok()?,
+    };
+    let mut buffer = [0; 256];
+    let size_bytes = file.read_at(&mut buffer, 0).ok()?;
+    let statm = str::from_utf8(&buffer[..size_bytes]).ok()?;
     let mut page_counts = statm.split(' ').skip(1).map_while(|field| field.parse::<u64>().ok());
     let private_page_count = page_counts.next()?.saturating_sub(page_counts.next()?);
     Some(private_page_count * rustix::param::page_size() as u64)

@@ -29,6 +29,7 @@ pub fn handle_feed(
 ) -> Result<(), DecodeError> {
     let version = scope.network.get_wire_version(scope.port.main);
     scope.port.report.acknowledged_bytes += measure_batch::<FeedBatch>(version, &batch.0) as u64;
+    scope.port.pacing.record_feed(scope.now);
     let (mut remainder, mut group) =
         (batch.0.as_slice(), ArrayVec::<_, PREFETCH_GROUP_SIZE>::new());
     while !remainder.is_empty() {
@@ -75,6 +76,7 @@ fn handle_item(scope: &mut Scope<'_>, slots: &mut Slots, queues: &mut Queues, it
                 return;
             };
             if slot.handle_input(scope, &input) {
+                scope.port.report.has_immediate_steps = true;
                 queues.mark_dirty(slot);
                 return;
             }

@@ -150,6 +150,9 @@ impl Shard {
             }
             AgentMessage::DeltasEnabled if is_main => scope.port.are_deltas_enabled = true,
             AgentMessage::UploadGrant { app } if is_main => scope.uploader.record_grant(app),
+            AgentMessage::ReportInterval(interval) if is_main => {
+                scope.port.pacing.interval = interval
+            }
             AgentMessage::History { workload, result } => {
                 if let Some(request) = scope.fetcher.take_restore_request(connection, workload)
                     && let Some(slot) = slots.find_slot(workload)
@@ -247,14 +250,13 @@ impl Shard {
         let run_deadline = queues.run_slots(&mut scope, slots, budget_ns);
         let run_deadline = select_earliest(run_deadline, advance_refold(&mut scope));
         let Scope { now, host, catalog, network, port, fetcher, uploader, .. } = scope;
-        port.send_report(network);
+        let report_deadline =
+            port.poll_report(now, network, host.guest_pool.count_runnable_jobs() > 0);
         fetcher.send_requests(now, (host, catalog), port, network);
         let is_urgent = host.replay_budget.is_debt_excessive();
         let upload_deadline = uploader.send_parts(now, port, network, is_urgent);
-        select_earliest(
-            run_deadline,
-            select_earliest(upload_deadline, port.get_redial_deadline(now)),
-        )
+        let deadlines = [report_deadline, upload_deadline, port.get_redial_deadline(now)];
+        deadlines.into_iter().fold(run_deadline, select_earliest)
     }
 
     /// Runs a workload that the guest pool has granted a thread for `flow`.

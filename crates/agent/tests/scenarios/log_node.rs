@@ -65,8 +65,6 @@ impl Consensus for SingleReplica {
 
     fn record_applied_inputs(&mut self, _input_count: u64) {}
 
-    fn delay_replication(&mut self) {}
-
     fn get_commit_latency(&self) -> Duration {
         Duration::ZERO
     }

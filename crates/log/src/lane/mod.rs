@@ -6,9 +6,13 @@
 //! 2. Timers advance, once per tick.
 //! 3. Leaders apply committed entries, and their services propose new ones.
 //! 4. The entries of all replicas go to the WAL in one batch, and to each peer in one frame. A
-//!    leader sends in parallel with its own write, and under load only once its agents have answered.
-//! 5. Followers apply committed entries, under load in batches.
+//!    leader sends in parallel with its own write, once the agents have answered in this round.
+//! 5. Followers apply committed entries, under load in batches. After phase 4 has queued a write they
+//!    do so in the next poll, while the disk works.
 //! 6. After all messages are written, services do a slice of their reads of history and scans.
+//!
+//! Phases 3, 5 and 6 skip each service that has had no event and has reached no deadline. A tick and the
+//! end of a job are events for all services, and the start of a round is one for the leaders.
 //!
 //! A lane that fails stops at once and sends nothing more.
 
@@ -28,7 +32,7 @@ mod state;
 mod time_references;
 mod tmpfs_file;
 
-use std::{collections::BTreeMap, time::Duration};
+use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use tailfold_health::{TICK, TICKS_PER_SECOND};
 use tailfold_protocol::{
@@ -44,12 +48,14 @@ use self::{
     state::LaneState,
 };
 use crate::{
-    controller::Controller, node::NodeError, node_versions::NodeVersions, replica::Replica,
+    controller::Controller, lane_io::LaneExecutor, node::NodeError, node_versions::NodeVersions,
+    replica::Replica,
 };
 
 /// One event loop of a log node, with the replicas that it hosts.
 pub struct Lane {
     state: LaneState,
+    executor: Arc<LaneExecutor>,
     replicas: BTreeMap<GroupId, Replica>,
     marks: MarkFile,
     time_references: time_references::TimeReferences,
@@ -64,6 +70,8 @@ pub struct Lane {
     versions: NodeVersions,
     next_tick_at: MonotonicTime,
     tick_count: u64,
+    /// Whether the last poll skipped phase 5.
+    are_followers_postponed: bool,
     /// For the replicas' log entries, and on the metadata lane for the node's caches.
     memory_charge: MemoryCharge,
     shutdown: Option<shutdown::Shutdown>,
@@ -85,6 +93,7 @@ impl Lane {
         if self.state.info.node.host.was_restored() {
             return Err(NodeError::SnapshotRestored);
         }
+        self.request_polls(now);
         self.refresh_node_state(network);
         self.close_refused_connections(network);
         self.complete_writes(network)?;
@@ -103,17 +112,20 @@ impl Lane {
             false => None,
         };
         let leader_deadline = self.poll_services(network, true)?;
+        let write_sequence = self.state.writes.get_write_sequence();
         let replication_deadline = self.flush_output(network);
         self.state.info.has_election = self.replicas.values().any(Replica::is_in_election);
-        let follower_deadline = self.poll_services(network, false)?;
+        self.are_followers_postponed = !self.are_followers_postponed
+            && self.state.writes.get_write_sequence() > write_sequence
+            && self.has_follower_work();
+        let follower_deadline = match self.are_followers_postponed {
+            true => Some(now),
+            false => self.poll_services(network, false)?,
+        };
         network.flush();
         let replicas = self.replicas.values_mut();
         let background_deadline = replicas
-            .filter_map(|replica| {
-                replica.call_service(&mut self.state.lend_io(network), |service, context| {
-                    service.poll_background(context)
-                })
-            })
+            .filter_map(|replica| replica.poll_background(&mut self.state.lend_io(network)))
             .min();
         let deadlines = [
             failure_deadline,
@@ -126,6 +138,17 @@ impl Lane {
             background_deadline,
         ];
         Ok(deadlines.into_iter().fold(Some(self.next_tick_at), select_earliest))
+    }
+
+    /// Delivers the events that concern every service or every leader.
+    fn request_polls(&mut self, now: MonotonicTime) {
+        let is_shared_event = self.executor.take_wakeup() || now >= self.next_tick_at;
+        let is_new_round = self.state.round.start_due_round(now);
+        for replica in self.replicas.values_mut() {
+            if is_shared_event || (is_new_round && replica.get_raft().is_leader()) {
+                replica.request_poll();
+            }
+        }
     }
 
     fn detect_failures(&mut self) -> Option<MonotonicTime> {
@@ -205,12 +228,12 @@ impl Lane {
         self.update_time_references()?;
         let lane = &mut self.state;
         // Heartbeats must not wait for agents.
-        lane.replication_delay.end_delay(lane.info.now.monotonic);
+        lane.round.end_step_wait(lane.info.now.monotonic);
         lane.writes
             .tick(self.replicas.values_mut().any(|replica| replica.get_store().is_backlogged()));
         let config = &lane.info.node.config.replication;
-        lane.proposal_interval.tick(config.min_proposal_interval..=config.max_proposal_interval);
-        let input_rate = lane.proposal_interval.get_input_rate();
+        lane.round.interval.tick(config.min_proposal_interval..=config.max_proposal_interval);
+        let input_rate = lane.round.interval.get_input_rate();
         lane.info.leader_orders.tick(lane.info.now.monotonic, input_rate, &lane.info.map);
         let sending_peers = lane.peers.detect_partial_frames(network);
         let disconnected_peers = lane.peers.tick(network);
@@ -227,7 +250,7 @@ impl Lane {
         lane.peers.monitor.tick(
             lane.info.now.monotonic,
             write_latency.max(lane.writes.get_peak_latency()),
-            lane.proposal_interval.estimate_queueing_delay(),
+            lane.round.interval.estimate_queueing_delay(),
         );
         self.fetcher.start_fetches(&lane.info, &mut lane.peers, network, &mut self.replicas);
         self.bulk_traffic.tick(lane, &self.replicas);
@@ -316,9 +339,8 @@ impl Lane {
     /// Returns the latest time for the leaders' output, if that is delayed or waits for the bulk budget.
     fn flush_output(&mut self, network: &mut dyn Network) -> Option<MonotonicTime> {
         let lane = &mut self.state;
-        let deadline = lane
-            .replication_delay
-            .poll(lane.info.now.monotonic, lane.proposal_interval.get_interval());
+        let step_deadline = self.replicas.values().filter_map(Replica::get_step_deadline).min();
+        let deadline = lane.round.poll_step_wait(lane.info.now.monotonic, step_deadline);
         let deadline_or_retry =
             deadline.or_else(|| self.bulk_traffic.send_entries(&lane.info, &mut self.replicas));
         for replica in self.replicas.values_mut() {
@@ -330,14 +352,15 @@ impl Lane {
             lane.peers.queue_message(peer, group, message);
         }
         lane.peers.send_batches(network, &lane.info.map);
-        let has_follower_work = |replica: &Replica| {
-            !replica.get_raft().is_leader()
-                && replica.get_raft().get_next_committed_entry().is_some()
-        };
-        if self.replicas.values().any(has_follower_work) {
+        if self.has_follower_work() {
             network.flush();
         }
         deadline_or_retry
+    }
+
+    fn has_follower_work(&self) -> bool {
+        let mut rafts = self.replicas.values().map(Replica::get_raft);
+        rafts.any(|raft| !raft.is_leader() && raft.get_next_committed_entry().is_some())
     }
 }
 
@@ -381,7 +404,7 @@ impl StateMachine for Lane {
     fn get_read_interval(&self) -> Duration {
         // Clients send little to a lane without leaders, so a timer would only add wake-ups.
         let has_leader = self.replicas.values().any(|replica| replica.get_raft().is_leader());
-        if has_leader { self.state.proposal_interval.get_interval() } else { Duration::ZERO }
+        if has_leader { self.state.round.get_interval() } else { Duration::ZERO }
     }
 
     fn is_stopped(&self) -> bool {

@@ -4,7 +4,7 @@ use std::{collections::BTreeMap, io::ErrorKind, sync::Arc};
 
 use rand::{RngExt, SeedableRng, rngs::Xoshiro256PlusPlus};
 use tailfold_health::ProposalInterval;
-use tailfold_protocol::{GroupId, LaneId, Now, machine::Executor};
+use tailfold_protocol::{GroupId, LaneId, Now};
 use tailfold_storage::{
     StorageError,
     wal::{Entry, Record},
@@ -12,7 +12,7 @@ use tailfold_storage::{
 
 use super::{Lane, LaneState, MarkFile, time_references::open_time_references};
 use crate::{
-    lane_io::{LaneInfo, LeaderOrders, Peers, WriteQueue},
+    lane_io::{LaneExecutor, LaneInfo, LeaderOrders, Peers, Round, WriteQueue},
     node::{NodeError, NodeState},
     replica::{Replica, StoredGroup, StoredReplica, open_store},
 };
@@ -22,7 +22,7 @@ impl Lane {
     pub(crate) fn open(
         id: LaneId,
         node: Arc<NodeState>,
-        executor: Arc<dyn Executor>,
+        executor: Arc<LaneExecutor>,
         groups: BTreeMap<GroupId, Option<(StoredGroup, Vec<Entry>)>>,
         seed: u64,
     ) -> Result<Self, NodeError> {
@@ -35,7 +35,7 @@ impl Lane {
         let marks =
             MarkFile::open(&*node.mark_file_system, mark_directory, id, last_write_sequence)?;
         let time_references = open_time_references(&*node.mark_file_system, mark_directory, id)?;
-        let writer = node.wal.create_writer(executor.clone());
+        let writer = node.wal.create_writer(executor.inner.clone());
         let map = node.get_map_after(0).unwrap_or_else(|| node.config.initial_map.clone());
         let election_policy = node.config.replication.get_election_policy();
         let state = LaneState {
@@ -43,13 +43,12 @@ impl Lane {
             peers: Peers::new(node.config.node, id, election_policy, &map),
             sessions: Default::default(),
             writes: WriteQueue::new(writer, marks.get_first_write_sequence()),
-            proposal_interval: ProposalInterval::new(node.input_rate.clone()),
-            replication_delay: Default::default(),
+            round: Round::new(ProposalInterval::new(node.input_rate.clone())),
             info: LaneInfo {
                 id,
                 now: Now::default(),
                 map,
-                executor,
+                executor: executor.clone(),
                 leader_orders: LeaderOrders::new(
                     node.config.node,
                     id,
@@ -63,6 +62,7 @@ impl Lane {
         let mut lane = Self {
             memory_charge: state.info.node.isolation.memory.charge(0),
             state,
+            executor,
             replicas: BTreeMap::new(),
             marks,
             time_references,
@@ -76,6 +76,7 @@ impl Lane {
             versions: Default::default(),
             next_tick_at: Default::default(),
             tick_count: 0,
+            are_followers_postponed: false,
             shutdown: None,
             is_stopped: false,
             failure: None,

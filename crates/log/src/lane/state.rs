@@ -1,10 +1,9 @@
 //! What the replicas of one lane share. Each call of a replica borrows only the parts that it needs.
 
 use rand::rngs::Xoshiro256PlusPlus;
-use tailfold_health::ProposalInterval;
 use tailfold_protocol::machine::Network;
 
-use crate::lane_io::{LaneInfo, Peers, ReplicationDelay, ServiceIo, Sessions, WriteQueue};
+use crate::lane_io::{LaneInfo, Peers, Round, ServiceIo, Sessions, WriteQueue};
 
 pub(super) struct LaneState {
     pub info: LaneInfo,
@@ -12,13 +11,12 @@ pub(super) struct LaneState {
     pub peers: Peers,
     pub sessions: Sessions,
     pub writes: WriteQueue,
-    pub proposal_interval: ProposalInterval,
-    pub replication_delay: ReplicationDelay,
+    pub round: Round,
 }
 
 impl LaneState {
     pub fn lend_io<'a>(&'a mut self, network: &'a mut dyn Network) -> ServiceIo<'a> {
-        let Self { info: lane, peers, sessions, proposal_interval, replication_delay, .. } = self;
-        ServiceIo { lane, peers, sessions, proposal_interval, replication_delay, network }
+        let Self { info: lane, peers, sessions, round, .. } = self;
+        ServiceIo { lane, peers, sessions, round, network }
     }
 }

@@ -31,7 +31,7 @@ pub fn open_time_references(
     lane: LaneId,
 ) -> Result<TimeReferences, NodeError> {
     let open_file = |prefix: &str| {
-        let file = ReferenceFile::open(file_system, directory, &format!("{prefix}-{lane}"))?;
+        let mut file = ReferenceFile::open(file_system, directory, &format!("{prefix}-{lane}"))?;
         // The next start would report an empty file as damaged.
         file.store_content().map(|()| file)
     };

@@ -6,13 +6,15 @@ use std::{
 };
 
 use serde::{Serialize, de::DeserializeOwned};
+use tailfold_protocol::version::FormatVersion;
 use tailfold_storage::fs::{File, FileSystem, WriteMode};
 
-use crate::node::{NodeError, encode_checksummed, read_checksummed};
+use crate::node::{NodeError, encode_checksummed_into, read_checksummed};
 
 pub struct TmpfsFile<T> {
     path: PathBuf,
     file: Arc<dyn File>,
+    buffer: Vec<u8>,
     pub content: T,
 }
 
@@ -32,11 +34,12 @@ impl<T: Default + Serialize + DeserializeOwned> TmpfsFile<T> {
                 file_system.create_file(&path, WriteMode::Buffered)
             })
             .map_err(NodeError::map_io("create", &path))?;
-        Ok(Self { path, file, content })
+        Ok(Self { path, file, buffer: Vec::new(), content })
     }
 
-    pub fn store_content(&self) -> Result<(), NodeError> {
-        let bytes = encode_checksummed(&self.content);
-        self.file.write_all_at(&bytes, 0).map_err(NodeError::map_io("write", &self.path))
+    pub fn store_content(&mut self) -> Result<(), NodeError> {
+        // Marks are stored after each write, and version 1 lacks one of their fields.
+        encode_checksummed_into(FormatVersion::V2, &self.content, &mut self.buffer);
+        self.file.write_all_at(&self.buffer, 0).map_err(NodeError::map_io("write", &self.path))
     }
 }

@@ -2,13 +2,14 @@
 
 mod leader_orders;
 mod peers;
-mod replication_delay;
+mod round;
 mod sessions;
+mod wakeups;
 mod write_queue;
 
 use std::sync::Arc;
 
-use tailfold_health::{GroupView, ProposalInterval};
+use tailfold_health::GroupView;
 use tailfold_protocol::{
     GroupId, LaneId, NodeId, Now,
     cluster::ClusterMap,
@@ -18,8 +19,9 @@ use tailfold_protocol::{
 pub use self::{
     leader_orders::LeaderOrders,
     peers::{HEALTH_LIFETIME, Peers},
-    replication_delay::ReplicationDelay,
+    round::Round,
     sessions::Sessions,
+    wakeups::LaneExecutor,
     write_queue::WriteQueue,
 };
 use crate::node::{NodeState, ReplicationConfig};
@@ -90,7 +92,6 @@ pub struct ServiceIo<'a> {
     pub lane: &'a LaneInfo,
     pub peers: &'a Peers,
     pub sessions: &'a mut Sessions,
-    pub proposal_interval: &'a mut ProposalInterval,
-    pub replication_delay: &'a mut ReplicationDelay,
+    pub round: &'a mut Round,
     pub network: &'a mut dyn Network,
 }

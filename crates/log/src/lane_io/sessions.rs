@@ -201,6 +201,10 @@ impl Network for ServiceNetwork<'_> {
         self.network.read_unacknowledged_bytes(connection)
     }
 
+    fn set_deferrable(&mut self, connection: ConnectionId, is_deferrable: bool) {
+        self.network.set_deferrable(connection, is_deferrable);
+    }
+
     fn get_received_bytes(&self, connection: ConnectionId) -> u64 {
         self.network.get_received_bytes(connection)
     }

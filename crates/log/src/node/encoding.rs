@@ -20,9 +20,14 @@ use super::NodeError;
 /// Encodes `value` in the oldest version that loses none of it.
 pub fn encode_versioned<T: Serialize>(value: &T) -> Vec<u8> {
     let mut bytes = Vec::with_capacity(256);
-    bytes.push(0);
-    bytes[0] = encode_oldest_into(FormatVersion::V1, value, &mut bytes).into();
+    append_versioned(FormatVersion::V1, value, &mut bytes);
     bytes
+}
+
+fn append_versioned<T: Serialize>(min_version: FormatVersion, value: &T, bytes: &mut Vec<u8>) {
+    let start = bytes.len();
+    bytes.push(0);
+    bytes[start] = encode_oldest_into(min_version, value, bytes).into();
 }
 
 /// `describe` names the value in an error.
@@ -37,8 +42,25 @@ pub fn decode_versioned<T: DeserializeOwned>(
 }
 
 pub fn encode_checksummed<T: Serialize>(value: &T) -> Vec<u8> {
-    let payload = encode_versioned(value);
-    [&(payload.len() as u64).to_le_bytes()[..], &xxh3_64(&payload).to_le_bytes(), &payload].concat()
+    let mut bytes = Vec::new();
+    encode_checksummed_into(FormatVersion::V1, value, &mut bytes);
+    bytes
+}
+
+/// Replaces the content of `bytes`. Each version from `min_version` on that lacks a part of `value`
+/// costs an attempt.
+pub fn encode_checksummed_into<T: Serialize>(
+    min_version: FormatVersion,
+    value: &T,
+    bytes: &mut Vec<u8>,
+) {
+    const HEADER_BYTES: usize = 2 * size_of::<u64>();
+    bytes.resize(HEADER_BYTES, 0);
+    append_versioned(min_version, value, bytes);
+    let (header, payload) = bytes.split_at_mut(HEADER_BYTES);
+    header.copy_from_slice(
+        [payload.len() as u64, xxh3_64(payload)].map(u64::to_le_bytes).as_flattened(),
+    );
 }
 
 fn verify_checksum(bytes: &[u8]) -> Option<&[u8]> {

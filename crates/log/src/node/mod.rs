@@ -12,7 +12,10 @@ mod wal_directory;
 pub(crate) use self::{
     clock_samples::{ClockSample, ClockSamples, SharedClockSamples},
     data_directory::DataDirectory,
-    encoding::{decode_versioned, encode_checksummed, encode_versioned, read_checksummed},
+    encoding::{
+        decode_versioned, encode_checksummed, encode_checksummed_into, encode_versioned,
+        read_checksummed,
+    },
     state::NodeState,
 };
 pub use self::{

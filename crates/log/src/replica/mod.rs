@@ -35,7 +35,6 @@ use tailfold_protocol::{
         EntryKind, FollowerStatus, GroupMessage, LogEntry, LogPosition, Membership, RaftBody,
         RaftMessage, ReplicaStatus, VoteKind,
     },
-    time::select_earliest,
 };
 use tailfold_service::{Context, Service};
 use tailfold_shard_state::WorkloadTable;
@@ -80,10 +79,31 @@ const MAX_UNAPPLIED_BYTES_TO_LEAD: u64 = 4 << 20;
 /// The longest time for which the stored commit index of an idle group lags.
 const COMMIT_WRITE_INTERVAL_TICKS: u64 = TICKS_PER_SECOND / 2;
 
+/// The results of the last polls.
+#[derive(Default)]
+struct Deadlines {
+    store: Option<MonotonicTime>,
+    service: Option<MonotonicTime>,
+    steps: Option<MonotonicTime>,
+    background: Option<MonotonicTime>,
+}
+
+impl Deadlines {
+    fn get_earliest(&self) -> Option<MonotonicTime> {
+        [self.store, self.service, self.steps, self.background].into_iter().flatten().min()
+    }
+
+    fn is_due(&self, now: MonotonicTime) -> bool {
+        self.get_earliest().is_some_and(|deadline| deadline <= now)
+    }
+}
+
 pub struct Replica {
     group: GroupId,
     raft: RaftNode,
     host: ServiceHost,
+    deadlines: Deadlines,
+    is_background_due: bool,
     apply_pacing: ApplyPacing,
     apply_stall: ApplyStall,
     checkpoints: Checkpoints,
@@ -126,6 +146,8 @@ impl Replica {
         Ok(Self {
             group,
             host: ServiceHost::new(group, service, blobs),
+            deadlines: Deadlines::default(),
+            is_background_due: false,
             apply_pacing: ApplyPacing::default(),
             apply_stall: ApplyStall::default(),
             checkpoints: Checkpoints::new(
@@ -170,6 +192,7 @@ impl Replica {
     }
 
     pub fn handle_map_change(&mut self, lane: &LaneInfo, previous_map: &ClusterMap) {
+        self.request_poll();
         let (placement, own_node) = (lane.get_placement(self.group), [lane.get_node_id()]);
         self.raft.set_placement(placement);
         let had_no_witness = previous_map
@@ -223,6 +246,7 @@ impl Replica {
                 return self.host.blobs.handle_announcement(lane.now.monotonic, peer, digest);
             }
             &GroupMessage::BlobStaged { digest } => {
+                self.request_poll();
                 return self.host.blobs.handle_staged_blob(peer, digest);
             }
             &GroupMessage::RequestSeal { index } => {
@@ -405,40 +429,69 @@ impl Replica {
         self.host.call_service(&mut self.raft, io, call)
     }
 
-    /// Applies committed entries, and polls the service and the store. Returns the next deadline.
+    /// Makes the lane's next poll include the service and the store.
+    pub fn request_poll(&mut self) {
+        self.host.has_event = true;
+    }
+
+    /// Applies committed entries, and polls the service and the store if they have had an event or
+    /// have reached their deadline. Returns that deadline.
     pub fn poll_service(
         &mut self,
         io: &mut ServiceIo<'_>,
     ) -> Result<Option<MonotonicTime>, NodeError> {
         let now = io.lane.now.monotonic;
-        let store_deadline =
-            self.checkpoints.poll_store(&mut self.raft, self.host.get_store(), io.lane)?;
+        self.host.has_event |= self.deadlines.is_due(now);
+        if self.host.has_event {
+            self.deadlines.store =
+                self.checkpoints.poll_store(&mut self.raft, self.host.get_store(), io.lane)?;
+        }
         let mut has_more_work = self.apply_entries(io)?;
         self.host.complete_read_barriers(&mut self.raft, io);
-        if let Some(start) = io.replication_delay.get_start() {
+        if let Some(start) = io.round.get_step_wait_start() {
             self.host.commit_timer.record_wait(start, now);
         }
-        let service_deadline = self.call_service(io, |service, context| service.poll(context));
+        if !self.host.has_event && !self.host.has_leadership_change(&self.raft) {
+            return Ok(self.deadlines.get_earliest());
+        }
+        (self.deadlines.service, self.deadlines.steps) = self
+            .call_service(io, |service, context| {
+                (service.poll(context), service.get_step_deadline())
+            });
         // A sole voter completes a barrier as soon as the service requests it.
         has_more_work |= self.host.complete_read_barriers(&mut self.raft, io);
         if let Some(map) = self.host.get_service().get_cluster_map() {
             io.lane.node.publish_map(map);
         }
-        Ok(if has_more_work {
-            Some(now)
-        } else {
-            select_earliest(store_deadline, service_deadline)
-        })
+        if has_more_work {
+            self.deadlines.service = Some(now);
+        }
+        (self.host.has_event, self.deadlines.background) = (false, None);
+        self.is_background_due = true;
+        Ok(self.deadlines.get_earliest())
+    }
+
+    /// Follows [`Self::poll_service`] in the same poll of the lane. Returns the next deadline.
+    pub fn poll_background(&mut self, io: &mut ServiceIo<'_>) -> Option<MonotonicTime> {
+        if std::mem::take(&mut self.is_background_due) {
+            let has_event = self.host.has_event || self.host.has_leadership_change(&self.raft);
+            self.deadlines.background =
+                self.call_service(io, |service, context| service.poll_background(context));
+            self.host.has_event = has_event;
+        }
+        self.deadlines.background
+    }
+
+    /// Returns until when the service waits for steps that would share the commit of its entries.
+    pub fn get_step_deadline(&self) -> Option<MonotonicTime> {
+        self.deadlines.steps
     }
 
     /// Returns whether it stopped at the limit of one poll.
     fn apply_entries(&mut self, io: &mut ServiceIo<'_>) -> Result<bool, NodeError> {
         let lane = io.lane;
-        let interval = if self.group == GroupId::METADATA {
-            Duration::ZERO
-        } else {
-            io.proposal_interval.get_interval()
-        };
+        let interval =
+            if self.group == GroupId::METADATA { Duration::ZERO } else { io.round.get_interval() };
         let Some(limit_bytes) = self.apply_pacing.take_limit_bytes(&self.raft, lane, interval)
         else {
             return Ok(false);
@@ -515,6 +568,7 @@ impl Replica {
             }
             EntryKind::Command | EntryKind::Seal => {}
         }
+        self.request_poll();
         self.raft.advance_applied_index(index);
         let (service, position) =
             (self.host.get_service(), LogPosition { term: entry.term, index });

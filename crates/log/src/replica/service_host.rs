@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use tailfold_consensus::RaftNode;
-use tailfold_health::{CommitTimer, PeerView, ProposalInterval};
+use tailfold_health::{CommitTimer, PeerView};
 use tailfold_protocol::{
     Digest, GroupId, LogIndex, MonotonicTime, NodeId, Now, Term, Timestamp,
     backup::Period,
@@ -14,7 +14,7 @@ use tailfold_service::{Consensus, Context, Service};
 use tailfold_storage::{GroupStore, StorageError};
 
 use super::{blobs::ReplicaBlobs, clock::GroupClock, clock_readings::ClockReadings};
-use crate::lane_io::{Peers, ReplicationDelay, ServiceIo};
+use crate::lane_io::{Peers, Round, ServiceIo};
 
 struct ConsensusView<'a> {
     raft: &'a mut RaftNode,
@@ -24,8 +24,7 @@ struct ConsensusView<'a> {
     commit_timer: &'a mut CommitTimer,
     now: MonotonicTime,
     max_unapplied_bytes: u64,
-    proposal_interval: &'a mut ProposalInterval,
-    replication_delay: &'a mut ReplicationDelay,
+    round: &'a mut Round,
 }
 
 impl Consensus for ConsensusView<'_> {
@@ -54,15 +53,11 @@ impl Consensus for ConsensusView<'_> {
     }
 
     fn get_proposal_interval(&self) -> Duration {
-        self.proposal_interval.get_interval()
+        self.round.get_interval()
     }
 
     fn record_applied_inputs(&mut self, input_count: u64) {
-        self.proposal_interval.record_applied_inputs(input_count);
-    }
-
-    fn delay_replication(&mut self) {
-        self.replication_delay.request_delay();
+        self.round.interval.record_applied_inputs(input_count);
     }
 
     fn get_commit_latency(&self) -> Duration {
@@ -167,6 +162,8 @@ pub struct ServiceHost {
     service: Option<Box<dyn Service>>,
     /// The leading term that the service last saw.
     term: Option<Term>,
+    /// Whether the service needs a poll. Each call of the service sets it.
+    pub has_event: bool,
     pub blobs: ReplicaBlobs,
     pub clock: GroupClock,
     pub commit_timer: CommitTimer,
@@ -178,6 +175,7 @@ impl ServiceHost {
             group,
             service: Some(service),
             term: None,
+            has_event: true,
             blobs,
             clock: GroupClock::default(),
             commit_timer: CommitTimer::default(),
@@ -207,6 +205,10 @@ impl ServiceHost {
         drop(self.service.map(|service| service.into_store()));
     }
 
+    pub fn has_leadership_change(&self, raft: &RaftNode) -> bool {
+        self.term != raft.get_leading_term()
+    }
+
     /// Calls the service, after reporting any change of leadership to it.
     pub fn call_service<T>(
         &mut self,
@@ -215,6 +217,7 @@ impl ServiceHost {
         call: impl FnOnce(&mut dyn Service, &mut Context<'_>) -> T,
     ) -> T {
         let (lane, group, leading_term) = (io.lane, self.group, raft.get_leading_term());
+        self.has_event = true;
         let has_changed = std::mem::replace(&mut self.term, leading_term) != leading_term;
         if has_changed && let Some(term) = leading_term {
             tracing::debug!(%group, %term, "leading");
@@ -236,8 +239,7 @@ impl ServiceHost {
                 clock: &mut self.clock,
                 commit_timer: &mut self.commit_timer,
                 max_unapplied_bytes: lane.get_config().max_unapplied_bytes,
-                proposal_interval: io.proposal_interval,
-                replication_delay: io.replication_delay,
+                round: io.round,
             },
             executor: &lane.executor,
             cluster_map: &lane.map,
@@ -275,7 +277,7 @@ impl ServiceHost {
         if raft.is_leader()
             && let Some(latency) = self.commit_timer.record_apply(io.lane.now.monotonic, index)
         {
-            io.proposal_interval.record_commit_latency(latency);
+            io.round.interval.record_commit_latency(latency);
         }
         self.call_service(raft, io, |service, context| service.apply_entry(context, index, data))
     }

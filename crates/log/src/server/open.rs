@@ -5,7 +5,9 @@ use std::{collections::BTreeMap, sync::Arc};
 use rand::{RngExt, SeedableRng, rngs::Xoshiro256PlusPlus};
 use tailfold_backup::{RestoreError, list_backed_up_groups};
 use tailfold_consensus::HardState;
-use tailfold_protocol::{GroupId, LaneId, Role, cluster::ClusterMap, replication::ReplicaId};
+use tailfold_protocol::{
+    GroupId, LaneId, Role, cluster::ClusterMap, machine::Executor, replication::ReplicaId,
+};
 use tailfold_storage::{
     Archive, Sources, Storage,
     wal::{Recovery, Wal, WalError},
@@ -14,6 +16,7 @@ use tailfold_storage::{
 use super::restore::restore_groups;
 use crate::{
     lane::Lane,
+    lane_io::LaneExecutor,
     node::{DataDirectory, LogConfig, NodeError, NodeState, Resources},
     replica::StoredGroup,
 };
@@ -110,7 +113,10 @@ pub fn open_node(
     }
     assert_eq!(resources.executors.len(), usize::from(config.initial_map.lane_count) + 1);
     let directory = DataDirectory::open(resources.file_system.clone(), &config, resources.seed)?;
-    let wakers = resources.executors.iter().map(|executor| executor.get_waker()).collect();
+    let executors = resources.executors.drain(..).map(LaneExecutor::new).map(Arc::new);
+    let executors = Vec::from_iter(executors);
+    resources.executors.extend(executors.iter().map(|executor| executor.clone() as _));
+    let wakers = executors.iter().map(|executor| executor.get_waker()).collect();
     resources.storage = resources.storage.open_blobs(&config.data_directory, wakers)?;
     let stored_map = directory.read_map()?.filter(|map| map.version > config.initial_map.version);
     let map = stored_map.unwrap_or_else(|| config.initial_map.clone());
@@ -163,7 +169,7 @@ pub fn open_node(
     }
     let mut random = Xoshiro256PlusPlus::seed_from_u64(resources.seed);
     let mut lanes = Vec::new();
-    for (id, executor) in (0..).map(LaneId).zip(resources.executors) {
+    for (id, executor) in (0..).map(LaneId).zip(executors) {
         let is_assigned = |group| map.get_placement(group).is_some() && map.get_lane(group) == id;
         let lane_groups = groups.extract_if(.., |group, _| is_assigned(*group)).collect();
         let records = is_assigned(GroupId::METADATA).then(|| std::mem::take(&mut initial_records));

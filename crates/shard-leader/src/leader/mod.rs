@@ -34,7 +34,6 @@ use crate::{
     relay::Relay,
     scans::{Listings, SummaryScanner},
     status::Describer,
-    step_wait::StepWait,
     subscriptions::Subscriptions,
     timer_scheduler::TimerScheduler,
     usage::UsageRecorder,
@@ -52,7 +51,8 @@ pub struct Leader {
     backlog_digests: BacklogDigests,
     branch_start: BranchStart,
     proposals: Proposals,
-    step_wait: StepWait,
+    /// Set while the steps of the proposed inputs can still share their commit.
+    pub step_deadline: Option<MonotonicTime>,
     isolation: Arc<Isolation>,
     reads: Reads,
     key_queries: KeyQueries,
@@ -89,7 +89,7 @@ impl Leader {
             backlog_digests: BacklogDigests::default(),
             branch_start: BranchStart::new(state, seed),
             proposals: Proposals::new(isolation.clone()),
-            step_wait: StepWait::default(),
+            step_deadline: None,
             isolation: isolation.clone(),
             reads: Reads::default(),
             key_queries: KeyQueries::default(),
@@ -143,6 +143,7 @@ impl Leader {
                     self.usage.record_report(context.now.monotonic, session.peer, report);
                     self.latency.record_received_steps(context.now.monotonic, &report.steps);
                 }
+                self.dispatcher.update_deferral(context.network, session.connection, &message);
                 let proposals =
                     &mut AgentCommands { proposals, backlog_digests: &mut self.backlog_digests };
                 let shard = ShardAccess { state, store, proposals };
@@ -217,12 +218,7 @@ impl Leader {
         self.branch_start.poll(context, state, &mut self.proposals);
         let Self { proposals, backlog_digests, .. } = self;
         let digest_deadline = backlog_digests.poll(context, state, store, proposals);
-        let shard = ShardAccess {
-            state,
-            store,
-            proposals: &mut AgentCommands { proposals, backlog_digests },
-        };
-        let dispatch_deadline = self.dispatcher.poll(context, shard);
+        let mut dispatch_deadline = self.poll_dispatcher(context, state, store);
         if !self.cancelled_requests.is_empty() {
             let cancelled = std::mem::take(&mut self.cancelled_requests);
             self.calls.cancel_calls(|requester| cancelled.contains(&requester));
@@ -242,7 +238,9 @@ impl Leader {
         }
         let is_store_full = self.proposals.is_store_full(store);
         self.replicate_workload_limit(context, state);
-        if self.step_wait.poll(context, &self.dispatcher) {
+        let expects_steps = |deadline| now < deadline && self.expects_steps(context);
+        if self.step_deadline.is_some_and(|deadline| !expects_steps(deadline)) {
+            self.step_deadline = None;
             self.proposals.mark_steps_due();
         }
         let deadlines = [
@@ -262,13 +260,36 @@ impl Leader {
             self.relay.poll(context, state, &mut self.proposals),
             self.advance_idle_time(now, state),
             self.propose_entry(context, state, store, is_store_full),
-            self.dispatch_proposed_inputs(context, state).then_some(now),
         ];
+        if self.route_proposed_inputs(context, state) {
+            dispatch_deadline = self.poll_dispatcher(context, state, store);
+            // The agents fold while the lane's other leaders propose.
+            context.network.flush();
+            let next_round = now.get_next_multiple(context.consensus.get_proposal_interval());
+            self.step_deadline = self.expects_steps(context).then_some(next_round);
+        }
         if is_store_full || self.dispatcher.has_backpressure() || self.proposals.is_pipeline_full()
         {
             self.dispatcher.record_backpressure(now);
         }
         deadlines.into_iter().fold(dispatch_deadline, select_earliest)
+    }
+
+    fn poll_dispatcher(
+        &mut self,
+        context: &mut Context<'_>,
+        state: &ShardState,
+        store: &GroupStore,
+    ) -> Option<MonotonicTime> {
+        let Self { proposals, backlog_digests, .. } = self;
+        let proposals = &mut AgentCommands { proposals, backlog_digests };
+        self.dispatcher.poll(context, ShardAccess { state, store, proposals })
+    }
+
+    /// Is false without an interval, where a wait would delay each append of a sequential producer.
+    fn expects_steps(&self, context: &Context<'_>) -> bool {
+        let interval = context.consensus.get_proposal_interval();
+        self.dispatcher.expects_answer(context.now.monotonic, interval)
     }
 
     /// Queues the due timers, and proposes the commands that have credit.
@@ -387,9 +408,9 @@ impl Leader {
         }
     }
 
-    /// Returns whether there were any. The next poll sends them.
-    fn dispatch_proposed_inputs(&mut self, context: &mut Context<'_>, state: &ShardState) -> bool {
-        let has_inputs = self.dispatcher.is_early_dispatch_enabled()
+    /// Returns whether there were any.
+    fn route_proposed_inputs(&mut self, context: &Context<'_>, state: &ShardState) -> bool {
+        self.dispatcher.is_early_dispatch_enabled()
             && context.consensus.get_commit_delay() < MAX_EARLY_DISPATCH_LATENCY
             && context.consensus.has_stable_majority()
             && self.proposals.speculative_inputs.visit_new_inputs(
@@ -397,11 +418,7 @@ impl Leader {
                 |index, workload, input| {
                     self.dispatcher.handle_proposed_input(index, workload, input);
                 },
-            );
-        if has_inputs {
-            self.step_wait.start_wait(context, &self.dispatcher);
-        }
-        has_inputs
+            )
     }
 
     fn advance_idle_time(

@@ -4,6 +4,7 @@ use std::{
     io::{Read, Write},
     net::{TcpListener, TcpStream},
     sync::{Arc, Barrier, mpsc},
+    time::Duration,
 };
 
 use rustls::pki_types::{CertificateDer, PrivateKeyDer, pem::PemObject};
@@ -54,6 +55,23 @@ fn close_delivers_queued_messages_and_notifies_only_the_peer() {
     server.lanes[0].expect_disconnected("the peer closed");
     client.lanes[0].send_text(outbound, "discarded");
     assert!(client.lanes[0].events.try_recv().is_err());
+}
+
+#[test]
+fn a_deferrable_connection_is_not_read_before_the_end_of_the_interval() {
+    let (authority, interval) =
+        (Authority::generate("test", 1).unwrap(), Duration::from_hours(1 << 20));
+    let leader = Node::start_with_read_interval("log-0", &[&authority], interval);
+    let agent = Node::start("agent-7", &[&authority]);
+    let [(outbound, deferred), (_, prompt)] = [(); 2].map(|()| leader.connect_to(&agent, 0));
+    leader.lanes[0].execute(move |network| network.set_deferrable(outbound, true));
+    agent.lanes[0].send_text(deferred, "deferred");
+    for text in ["first", "second"] {
+        agent.lanes[0].send_text(prompt, text);
+        assert_eq!(leader.lanes[0].expect_text(), text);
+    }
+    leader.lanes[0].execute(move |network| network.set_deferrable(outbound, false));
+    assert_eq!(leader.lanes[0].expect_text(), "deferred");
 }
 
 #[test]

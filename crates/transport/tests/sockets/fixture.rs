@@ -36,13 +36,22 @@ pub struct Node {
 impl Node {
     /// Starts a node with two lanes. `authorities[0]` signs its certificate; it trusts all.
     pub fn start(id: &str, authorities: &[&Authority]) -> Self {
+        Self::start_with_read_interval(id, authorities, Duration::ZERO)
+    }
+
+    pub fn start_with_read_interval(
+        id: &str,
+        authorities: &[&Authority],
+        interval: Duration,
+    ) -> Self {
         let (id, directory) = (id.parse().unwrap(), tempfile::tempdir().unwrap());
         authorities[0].issue_identity(id, None, directory.path()).unwrap();
         write_trusted_authorities(directory.path(), authorities);
         let config = NodeConfig::new(directory.path(), authorities[0].get_cluster_id(), id, "", "");
         let event_loops = Endpoint::open(&config).unwrap().listen("127.0.0.1:0", 2).unwrap();
         let address = event_loops[1].get_listen_address().unwrap().to_string();
-        Self { directory, id, address, lanes: event_loops.into_iter().map(Lane::start).collect() }
+        let lanes = event_loops.into_iter().map(|event_loop| Lane::start(event_loop, interval));
+        Self { directory, id, address, lanes: lanes.collect() }
     }
 
     pub fn get_target(&self, lane: u16) -> Target {
@@ -74,12 +83,14 @@ pub struct Lane {
 }
 
 impl Lane {
-    fn start(event_loop: EventLoop) -> Self {
+    fn start(event_loop: EventLoop, read_interval: Duration) -> Self {
         let (command_sender, commands) = mpsc::channel();
         let (events, event_receiver) = mpsc::channel();
         let handle = event_loop.get_handle();
         std::thread::spawn(move || {
-            event_loop.run(&mut ScriptedMachine { commands, events, is_stopped: false }).unwrap();
+            event_loop
+                .run(&mut ScriptedMachine { commands, events, read_interval, is_stopped: false })
+                .unwrap();
         });
         Self { commands: command_sender, events: event_receiver, handle }
     }
@@ -143,6 +154,7 @@ impl Drop for Lane {
 struct ScriptedMachine {
     commands: Receiver<Command>,
     events: Sender<Event>,
+    read_interval: Duration,
     is_stopped: bool,
 }
 
@@ -158,6 +170,10 @@ impl StateMachine for ScriptedMachine {
 
     fn begin_shutdown(&mut self, _now: Now) {
         self.is_stopped = true;
+    }
+
+    fn get_read_interval(&self) -> Duration {
+        self.read_interval
     }
 
     fn is_stopped(&self) -> bool {
