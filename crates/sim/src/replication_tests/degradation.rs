@@ -245,6 +245,8 @@ fn an_input_that_only_the_followers_synced_survives_the_leaders_power_loss() {
 fn short_delays_of_the_leader_cause_no_election() {
     run_scenario(3, 3, |simulation, nodes| {
         let term = simulation.fetch_term(nodes[1])?;
+        // The timeout falls to its minimum, and no gap of the setup's appends adds to the first pause.
+        simulation.run_continuous_appends(3200 * MS)?;
         for _ in 0..20 {
             simulation.pause_process(nodes[0], 55 * MS)?;
             simulation.run_continuous_appends(750 * MS)?;
