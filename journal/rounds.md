@@ -99,6 +99,15 @@ must fix the thread count, and was not made.
   for 16 cores. `--low-latency` was therefore not built. The inference is that woken threads wait behind polling ones; yielding in the loop was not tried.
 - **Three lanes.** They need a thread each, and gained 3%.
 
+## Simulator tests that depend on their seeds
+
+Any change of timing draws other random numbers. With all switches off and other seeds, `appends_are_acknowledged_although_each_commit_takes_seconds` and
+`a_node_is_rebuilt_from_limited_disks_without_delaying_appends` each failed in one of six seed sets. `a_node_whose_archive_is_a_copy_does_not_split_the_backup` failed
+in two of seven with the wait without an interval: the backup reported a time that its bucket did not restore. These three causes were not found.
+
+`short_delays_of_the_leader_cause_no_election` failed in at least five of 24. Its first pause followed an idle gap of its setup, and the two together
+exceeded the minimum timeout. It now appends continuously first.
+
 ## What remains
 
 - A round still costs about 8 ms of CPU time over all processes, so a p50 of 2.5 ms at 15 CPU s per million needs about a sixth of that. In a profile no
