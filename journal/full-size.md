@@ -47,3 +47,7 @@ The logs have 49,000 disconnections in 70 s.
 borrowed agent started the next trial, until a leader had 262 agents instead of 13. Each overloaded agent sent each of its leaders a load report every 25 ms, and each such report
 started a plan and a sweep. After the zone had returned, the agents were 22% idle and the rate still below the offered one: lanes were 80% to 90% busy with loops over all
 links and with TLS handshakes, and the tunnels with packets.
+
+## The second run, on ae157731
+
+The question is whether grants for uploads, a window for restores and bounded borrowing end both collapses, which only this size has shown.
