@@ -24,6 +24,8 @@ use crate::{Dispatcher, restore_sender::RestoreSender, router::Router};
 const MAX_PENDING_REQUESTS: usize = 16_384;
 /// Bounds the chunks that are being read or wait for the window, and so precede the next request.
 const MAX_STARTED_READS: usize = 16;
+/// A busy workload always has some inputs in flight. With more than this, its owner lags.
+const MAX_TIMELY_BACKLOG_COUNT: u32 = 32;
 /// An agent closes a connection that has been silent for 5 s.
 const MIN_BULK_BYTES_PER_SECOND: u64 = MAX_CHUNK_BYTES as u64;
 
@@ -63,6 +65,11 @@ impl Dispatcher {
         select_earliest(read_deadline, sender.send_answers(context, store))
     }
 
+    /// Returns whether restores wait for the node's window, as opposed to its bulk budget.
+    pub(crate) fn has_waiting_restores(&self) -> bool {
+        !self.chunk_reader.ready.is_empty() || self.restore_reader.sender.count_queued_answers() > 0
+    }
+
     pub fn request_chunk(
         &mut self,
         state: &ShardState,
@@ -94,12 +101,12 @@ impl ChunkRequest {
         ready.push(rank, (rank, self));
     }
 
-    /// Returns whether the agent owns the workload, or is about to take over its waiting inputs.
+    /// Returns whether the agent owns the workload, or is about to take over from an owner that lags.
     fn is_live(&self, state: &ShardState, Router { routes, agent_table, .. }: &Router) -> bool {
         let is_requester = |link| agent_table.get_link(link).node == self.agent;
         routes.get(self.workload).is_some_and(|route| {
             route.feeds.iter().any(|feed| feed.role.is_owner && is_requester(feed.link))
-                || (route.backlog_count > 0
+                || (route.backlog_count > MAX_TIMELY_BACKLOG_COUNT
                     && (agent_table
                         .select_owner(self.workload, state.workloads[self.workload].app))
                     .is_some_and(is_requester))

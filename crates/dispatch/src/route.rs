@@ -213,6 +213,17 @@ impl Route {
         has_new_role
     }
 
+    /// Returns an agent that already has the workload and can be the standby of `owner`. Another one
+    /// would have to restore it, which a short suspicion does not justify.
+    fn find_standby(&self, agent_table: &AgentTable, owner: LinkIndex) -> Option<LinkIndex> {
+        let owner_zone = &agent_table.get_link(owner).zone;
+        let standbys = self.feeds.iter().filter(|feed| {
+            let link = agent_table.get_link(feed.link);
+            link.zone != *owner_zone && link.status != Status::Leaving
+        });
+        standbys.max_by_key(|feed| feed.is_ready).map(|feed| feed.link)
+    }
+
     /// Returns `None` if no agent responds.
     fn plan_roles(
         &self,
@@ -229,7 +240,10 @@ impl Route {
         let has_second_owner = self.is_stalled || policy == TakeoverPolicy::TwoOwnersForTests;
         let requires_standby = policy.requires_standby(self.is_slow_to_restore);
         let successor = (has_second_owner || requires_standby)
-            .then(|| agent_table.select_successor(index, Some(intended)))
+            .then(|| {
+                let kept = self.find_standby(agent_table, intended).filter(|_| !has_second_owner);
+                kept.or_else(|| agent_table.select_successor(index, Some(intended)))
+            })
             .flatten();
 
         let get_status = |feed: &Feed| agent_table.get_link(feed.link).status;

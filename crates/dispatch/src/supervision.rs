@@ -26,7 +26,10 @@ impl Dispatcher {
         self.detector.detect_silent_agents(context, &mut self.router.agent_table);
         if is_tick {
             detect_slow_agents(context, &mut self.router.agent_table);
-            self.sweeper.refill_hedge_budget(&self.router);
+            // While restores wait for this node, a second owner would only add another.
+            if !self.has_waiting_restores() {
+                self.sweeper.refill_hedge_budget(&self.router);
+            }
         }
         self.router.set_time(now);
         let is_changed = self.router.agent_table.update_statuses(now);
@@ -126,7 +129,9 @@ impl Dispatcher {
 
     /// Returns whether a workload has a new owner.
     fn plan_placement(&mut self, context: &mut Context<'_>, state: &ShardState) -> bool {
+        let has_waiting_restores = self.has_waiting_restores();
         let (now, agent_table) = (context.now.monotonic, &mut self.router.agent_table);
+        agent_table.planner.set_waiting_restores(has_waiting_restores);
         (self.planned_at, self.requested_plan_at) = (now, None);
         let AgentTable { planner, legacy_placement, links, .. } = agent_table;
         let ends_legacy = state.active_version >= FormatVersion::V5

@@ -139,6 +139,7 @@ pub struct Fleet {
     /// Its inputs are in no outcome.
     pub ignored_key: Option<usize>,
     pub has_noisy_hosts: bool,
+    pub has_waiting_restores: bool,
     pub now_ms: u32,
     map: ClusterMap,
     leaders: Vec<Leader>,
@@ -194,6 +195,7 @@ impl Fleet {
             replay_us: 0.0,
             ignored_key: None,
             has_noisy_hosts: false,
+            has_waiting_restores: false,
             now_ms: 0,
             map,
             leaders: (0..SHARD_COUNT).map(create_leader).collect(),
@@ -354,6 +356,7 @@ impl Fleet {
             return;
         }
         let counts = [(KEY_COUNT / SHARD_COUNT) as u64];
+        leader.planner.set_waiting_restores(self.has_waiting_restores);
         let summary = leader.planner.plan_placement(now, leader.fitnesses.clone(), &counts);
         leader.links.retain(|agent, dialed_ms| {
             let is_kept = leader.planner.get_home_agents().all.contains(&to_node(*agent))

@@ -262,3 +262,14 @@ fn borrows_few_agents_while_a_lost_zone_keeps_noisy_hosts_busy() {
 fn borrows_few_agents_while_a_lost_zone_overloads_noisy_hosts() {
     run_noisy_zone_loss(0.75, 0.9);
 }
+
+#[test]
+fn relieves_no_agent_while_restores_wait() {
+    let mut fleet = start_fleet(0.7);
+    (fleet.has_waiting_restores, fleet.agents[0].capacity_cores) = (true, 0.4);
+    fleet.run_for(2000);
+    let share = fleet.summarize_seconds(WARMUP_S..WARMUP_S + 2).get_on_time_share();
+    assert!(share < 0.99, "the agent was relieved: on_time_share={share}");
+    fleet.has_waiting_restores = false;
+    check_outcome(&mut fleet, 6..10, 0.999);
+}

@@ -392,3 +392,23 @@ fn no_agent_is_slow_while_most_answer_as_slowly() {
     let status = cluster.get_status();
     assert_eq!((status.degradations, status.move_count), (vec![], 0));
 }
+
+#[test]
+fn a_short_pause_of_a_standby_starts_no_other() {
+    let config = DispatchConfig {
+        takeover_policy: TakeoverPolicy::StandbysForAll,
+        min_agents_per_shard: 4,
+        ..DispatchConfig::default()
+    };
+    let mut cluster = Cluster::start(4, config, AgentConfig::default());
+    cluster.run_load(4000);
+    let standby = cluster.describe_workload(&to_key(0)).standby.unwrap();
+    let hedge_count = cluster.get_status().hedge_count;
+    cluster.get_agent(standby).is_frozen = true;
+    cluster.run_load(400);
+    assert_eq!(cluster.get_status().hedge_count, hedge_count + 1);
+    assert_eq!(cluster.describe_workload(&to_key(0)).standby, None);
+    cluster.run_load(2500);
+    let successor = cluster.describe_workload(&to_key(0)).standby;
+    assert!(successor.is_some_and(|successor| successor != standby), "{successor:?}");
+}

@@ -128,6 +128,7 @@ pub struct Planner {
     /// The owners and substitutes in all tables.
     used_agents: BTreeSet<AgentIndex>,
     has_substitutes: bool,
+    has_waiting_restores: bool,
     borrower: Borrower,
     random: rebalancing::Random,
     started_at: MonotonicTime,
@@ -154,6 +155,7 @@ impl Planner {
             joining_agents: BTreeSet::new(),
             used_agents: BTreeSet::new(),
             has_substitutes: false,
+            has_waiting_restores: false,
             borrower: Borrower::default(),
             random: rebalancing::Random::new(seed),
             started_at: now,
@@ -251,6 +253,12 @@ impl Planner {
         tables.for_each(|table| table.demand.update_counts(now));
     }
 
+    /// While restores wait for the leader's link, no bucket moves because of load. Its restore would
+    /// only delay the earlier ones, whose effect the agents' levels do not show yet.
+    pub fn set_waiting_restores(&mut self, has_waiting_restores: bool) {
+        self.has_waiting_restores = has_waiting_restores;
+    }
+
     pub fn record_utilization(&mut self, agent: NodeId, utilization: Utilization) {
         self.fleet.utilizations.insert(agent.index, utilization);
     }
@@ -328,8 +336,12 @@ impl Planner {
             && (self.end_substitutions(now, &previous_fitnesses, is_round)
                 | self.replace_unfit_agents());
         let has_memory_moves = is_round && self.relieve_memory(now);
-        let has_load_moves = self.relieve_agents(now, is_round) || has_memory_moves;
-        if (is_round && self.return_borrowed_agent(now)) || has_substitutions || has_load_moves {
+        let can_move = !self.has_waiting_restores;
+        let has_load_moves = (can_move && self.relieve_agents(now, is_round)) || has_memory_moves;
+        if (can_move && is_round && self.return_borrowed_agent(now))
+            || has_substitutions
+            || has_load_moves
+        {
             self.update_used_agents();
             has_changes = true;
         }
@@ -337,7 +349,7 @@ impl Planner {
             has_changes,
             has_load_moves,
             has_memory_moves,
-            dial_count: self.count_dials(now),
+            dial_count: if can_move { self.count_dials(now) } else { 0 },
         }
     }
 
