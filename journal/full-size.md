@@ -51,3 +51,49 @@ links and with TLS handshakes, and the tunnels with packets.
 ## The second run, on ae157731
 
 The question is whether grants for uploads, a window for restores and bounded borrowing end both collapses, which only this size has shown.
+
+| Load | On time | p50, p99 and maximum, ms | Agents: own, tunnel, withheld, idle | Each log node: cores, MB/s sent, MB/s written | Why the last were last |
+|---|---|---|---|---|---|
+| Ledger, 250,000/s | 99.8% | 20; 75; 144 | | | |
+| 8 bytes, 170,000/s, no fault | 94% to 99.7% in each second | p99 of 84 to 153 | 45%, 10%, 4%, 42% | 1.4; 17; 31 | Four log nodes lost 20% to 26% of their CPU time |
+| The same, a zone cut off for 20 s | 58% to 81%; normal 14 s after its return | p99 up to 2,900 | Remaining ones: 67%, 12%, 5%, 16% | 1.9; 20; 29 | Agents at 84% of their capacity, and 360 to 620 rebalancings a second |
+| The same, all 309 nodes restarted in 28 s, then a deployment | 58% to 98% | A stall of 19,000 | | | Restarted agents needed 5 to 13 s for a module of 2 MiB |
+| 16 GB, 160,000/s, the first minute | 53% to 94% | p99 of 150 to 690 | 45%, 9%, 4%, 42% | 2.0; 88; 266 | First snapshots, at 270 MB/s in all |
+| The same, the next two minutes | 26% to 80% | p99 up to 8,400 | 46%, 12%, 4%, 39% | 2.1; 137; 83 | The third collapse below |
+| The same, a zone cut off for 20 s | Under 10% until the end, 43 s later | A stall of 65,000 | | | The same |
+
+Neither earlier collapse returned: no agent was disconnected, and a leader had at most 57 agents. The events with 8-byte states ended with no lost, repeated or wrong output.
+The run with 16 GB had none either, but was ended before its last outputs. Both broke the promise of 15 s.
+
+**Modules.** An agent halved its range whenever an answer was 15 ms slower than the fastest, so jitter held it at 8 KiB for each round trip. My first guess, the bulk budget, was wrong.
+
+**Restores.** Without any fault, the log nodes sent 1.2 to 1.6 GB/s, nearly all of it for 1,200 to 1,800 restores a second. That congestion made agents look silent or slow, which moved more states.
+
+## Which restores are needed
+
+A third of the size has the same load on each log node, at a third of the cost: 100 agents, three log nodes, 8 shards, 5.4 GB and 54,000 inputs/s. A temporary build counted
+the snapshot bytes of each new assignment by its cause, and read the switches below from a file. Without faults and with less CPU time withheld, this cluster had 99.3% to 99.9% on time once its first
+snapshots were stored, also without any change. Moves then assigned 40 to 74 MB/s, new standbys 10 to 15, and suspicions 2 to 8.
+
+A lost zone holds 1.8 GB. Each row is one loss of 20 s.
+
+| Variant | Late in its first, second and third 10 s | Longest latency | Assigned by moves; by second owners, MB/s | Withheld from the log nodes |
+|---|---|---|---|---|
+| No change | 45%, 66%, 60% | 60 s | 1,300 to 1,500; 490 to 810 | 19% |
+| A price for a move's bytes; planned moves as bulk traffic; standbys stay; no second owners while restores wait; no verdicts of slowness | 22%, 26%, 19% | 34 s | 360 to 510; 15 to 55 | 10% |
+| Also no moves and no borrowing while restores wait | 19%, 12%, 7% | About 5 s | 130 to 235; 9 | 22% |
+| The same, but states below 400 KB may move | 24%, 41%, 27% | 13 to 16 s | 140 to 270; 41 | 22% |
+| The third row, with planned moves as live traffic | 36%, 30%, 83% | 12 s | 30 to 190; 27 | 19% |
+| **Chosen:** the third row without the price, with the verdicts, and with only the node's window as the signal | 20%, 9%, 2% and 25%, 11%, 4% | 5 to 8 s | Not counted | 11% |
+
+The planner priced a move by its agent's CPU time alone, and moved again before the last move had taken effect. Waiting for the window closes that loop without an estimate of the link's speed.
+
+The price, 0.1 s for each MB, and the standbys that stay together cut the restores without faults from 115 to 27 a second, and left the latency as it was. The price is left out, because a sudden peak then had 98.6% on time
+in the model. The rows are single runs on hosts whose contention varied, so only the difference from the first is certain. The gains of the chosen parts were not measured one by one.
+
+## What stands in the way
+
+- A lost zone's states need seconds. A log node here sends about 160 MB/s beside its live traffic, so the 1.8 GB take at least 5 s from two nodes. Only standbys avoid that, and states below about 10 MB have none.
+- The remaining agents are at 85% of their capacity, where the queues of hot keys exceed 100 ms.
+- Histories for planned moves and standbys, 25 to 170 MB/s here, take no part in the bulk budget.
+- Log nodes that lose CPU time still changed a leader every 3 to 20 s.
