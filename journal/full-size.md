@@ -93,7 +93,7 @@ in the model. The rows are single runs on hosts whose contention varied, so only
 
 ## What stands in the way
 
-- A lost zone's states need seconds. A log node here sends about 160 MB/s beside its live traffic, so the 1.8 GB take at least 5 s from two nodes. Only standbys avoid that, and states below about 10 MB have none.
+- A lost zone's states need seconds. A log node here sends about 190 MB/s beside its live traffic, so the 1.8 GB take at least 5 s from two nodes. Only standbys avoid that, and states below about 10 MB have none.
 - The remaining agents are at 85% of their capacity, where the queues of hot keys exceed 100 ms.
 - Histories for planned moves and standbys, 25 to 170 MB/s here, take no part in the bulk budget.
 - Log nodes that lose CPU time still changed a leader every 3 to 20 s.
