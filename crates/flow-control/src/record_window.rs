@@ -17,7 +17,7 @@ use tailfold_protocol::{AppId, MonotonicTime};
 pub const LARGE_RECORD_BYTES: usize = 16 << 10;
 const MIN_WINDOW_BYTES: usize = 128 << 10;
 /// A commit enlarges the window for this long, plus twice the latency of a commit without a queue.
-/// One that has taken longer than that does not.
+/// One that has taken longer than that adds a quarter of its size, which keeps a fast link busy.
 const TARGET_QUEUE_DELAY: Duration = Duration::from_millis(50);
 /// A full window admits a command after this time, so that a stalled shard does not stop the others.
 const MAX_STALL: Duration = Duration::from_secs(2);
@@ -98,10 +98,10 @@ pub struct WindowCharge {
 impl WindowCharge {
     pub fn record_commit(self, now: MonotonicTime) {
         let mut state = self.window.lock_state();
-        if now <= self.charged_at + state.get_target_latency() {
-            state.commits.push_back((now, self.size_bytes));
-            state.committed_bytes += self.size_bytes;
-        }
+        let is_late = now > self.charged_at + state.get_target_latency();
+        let size_bytes = if is_late { self.size_bytes / 4 } else { self.size_bytes };
+        state.commits.push_back((now, size_bytes));
+        state.committed_bytes += size_bytes;
     }
 }
 
