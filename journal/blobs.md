@@ -52,6 +52,12 @@ A module of 63.9 MiB on links of 1 Gbit/s took 7.1 s to deploy in one run, with 
 **A second wrong guess.** The 285 ms were attributed to the busy machine. But the link's shaper passes a burst of 512 KiB at full speed,
 during which a range that grows by half reaches a third of that. The simulator's links have no burst.
 
+**Jitter kept the range at its minimum.** On 300 machines a restarted agent needed 5 to 13 s for a module of 2 MiB, and a rolling restart stalled outputs for 19 s.
+The bulk budget was suspected, but agents' reads never used it. The probable cause is that each reply over 15 ms slower than the fastest halved the range, and that
+each change of shard reset it. Below 64 KiB the limit now includes three times the jitter, a round trip that has grown by 100 ms is learned again, and the size doubles in 100 ms on a long
+path. Log nodes' fetches got a floor in the budget. Without the bound of 64 KiB, the transfers on one slow link took each other's delay for jitter,
+and grew to 300 KB. A steady queue of 15 to 100 ms that appears during a transfer still keeps its ranges at 8 KiB.
+
 **A wrong guess.** The design counted 72 copies, between log nodes. The agents' 72 were found only because the measurement included the
 module's first use.
 

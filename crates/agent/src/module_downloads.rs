@@ -34,7 +34,6 @@ impl ModuleDownloads {
         let download = self.0.entry(key).or_insert_with(create_download);
         if download.shard != shard {
             (now >= download.requested_at + SHARD_CHANGE_DELAY).then_some(())?;
-            download.content.change_source();
         }
         (download.shard, download.requested_at) = (shard, now);
         Some(download.content.get_next_range())

@@ -19,6 +19,10 @@ pub const MIN_RANGE_BYTES: u32 = 8 << 10;
 pub const MAX_RANGE_BYTES: u32 = 1 << 20;
 /// The time for which one range may occupy a link, and thus delay other traffic.
 const MAX_RANGE_DURATION: Duration = Duration::from_millis(15);
+/// Jitter excuses no delay of a larger range, because the other transfers of a slow link cause jitter too.
+const MAX_NOISY_RANGE_BYTES: u32 = 64 << 10;
+/// On a path with long round trips, a range doubles in about this time.
+const DOUBLING_DURATION: Duration = Duration::from_millis(100);
 
 pub fn encode_reference(digest: Digest) -> Bytes {
     [REFERENCE_MARKER, &digest.0].concat().into()
@@ -55,16 +59,22 @@ impl BlobRange {
 }
 
 /// Chooses the size of the one range that a transfer has in flight. The size grows until a range takes
-/// [`MAX_RANGE_DURATION`] longer than the fastest one, which stands for the path's round-trip time.
+/// [`MAX_RANGE_DURATION`] longer than the path's round-trip time and its jitter explain.
 #[derive(Clone, Copy, Debug)]
 pub struct RangeSizer {
     length: u32,
-    min_duration: Duration,
+    /// The duration of the fastest range, unless the smallest ones have since taken longer.
+    round_trip: Duration,
+    /// Twice the mean decrease between consecutive durations. A larger range explains only increases.
+    jitter: Duration,
+    /// `None` after a decrease, whose effect is no jitter.
+    last_duration: Option<Duration>,
 }
 
 impl Default for RangeSizer {
     fn default() -> Self {
-        Self { length: MIN_RANGE_BYTES, min_duration: Duration::MAX }
+        let (round_trip, jitter) = (Duration::MAX, Duration::ZERO);
+        Self { length: MIN_RANGE_BYTES, round_trip, jitter, last_duration: None }
     }
 }
 
@@ -75,11 +85,22 @@ impl RangeSizer {
 
     /// Records the time from the last request to its response.
     pub fn record_duration(&mut self, duration: Duration) {
-        self.min_duration = self.min_duration.min(duration);
-        let is_fast = duration - self.min_duration < MAX_RANGE_DURATION;
-        // A traffic shaper passes a burst at full speed. The range that exceeds it is an eighth of its size.
-        let length = if is_fast { self.length + self.length / 8 } else { self.length / 2 };
-        self.length = length.clamp(MIN_RANGE_BYTES, MAX_RANGE_BYTES);
+        self.round_trip = self.round_trip.min(duration);
+        let added_delay = duration - self.round_trip;
+        let allowance = 3 * self.jitter * u32::from(self.length < MAX_NOISY_RANGE_BYTES);
+        let is_fast = added_delay < MAX_RANGE_DURATION + allowance;
+        if let Some(last_duration) = self.last_duration.replace(duration) {
+            self.jitter = (self.jitter * 7 + 2 * last_duration.saturating_sub(duration)) / 8;
+        }
+        if is_fast {
+            // A traffic shaper passes a burst at full speed. The range that exceeds it is an eighth of its size.
+            let growth = duration.div_duration_f64(DOUBLING_DURATION).clamp(0.125, 1.0);
+            self.length = MAX_RANGE_BYTES.min((f64::from(self.length) * (1.0 + growth)) as u32);
+        } else if self.length > MIN_RANGE_BYTES {
+            (self.length, self.last_duration) = (MIN_RANGE_BYTES.max(self.length / 2), None);
+        } else if added_delay > DOUBLING_DURATION {
+            self.round_trip = duration;
+        }
     }
 }
 
@@ -137,11 +158,6 @@ impl BlobDownload {
             std::mem::take(&mut self.content).into()
         })
     }
-
-    /// Forgets the round-trip time, and keeps the content.
-    pub fn change_source(&mut self) {
-        self.sizer = RangeSizer::default();
-    }
 }
 
 #[cfg(test)]
@@ -162,6 +178,26 @@ mod tests {
         // 12 Mbit/s carry 48 KiB in 33 ms.
         assert!(measure_lengths(1, 1500).iter().all(|length| *length < 48 << 10));
         assert!(measure_lengths(50, 125_000)[45..].iter().all(|length| *length == MAX_RANGE_BYTES));
+    }
+
+    #[test]
+    fn a_delay_that_the_ranges_do_not_cause_leaves_a_transfer_short() {
+        let jitter: fn(u64) -> u64 =
+            |index| 5 + index.wrapping_mul(0x9e37_79b9_7f4a_7c15) % 1021 % 120;
+        let standing_queue: fn(u64) -> u64 = |index| if index == 0 { 2 } else { 150 };
+        for (get_delay_ms, limit_ms) in [(jitter, 5000), (standing_queue, 3500)] {
+            let (mut sizer, mut received_bytes, mut total_ms) = (RangeSizer::default(), 0, 0);
+            for index in 0.. {
+                if received_bytes >= 2 << 20 {
+                    break;
+                }
+                let duration_ms = get_delay_ms(index) + u64::from(sizer.get_length()) / 125_000;
+                (received_bytes, total_ms) =
+                    (received_bytes + sizer.get_length(), total_ms + duration_ms);
+                sizer.record_duration(Duration::from_millis(duration_ms));
+            }
+            assert!(total_ms < limit_ms, "total_ms={total_ms}");
+        }
     }
 
     #[test]

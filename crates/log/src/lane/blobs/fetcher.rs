@@ -27,6 +27,8 @@ use crate::{
 
 /// Several, so that a small blob does not wait for a large one.
 const MAX_CONCURRENT_FETCHES: usize = 4;
+/// The floor of a fetch in the bulk budget, because a deployment or a follower's appends wait for it.
+const MIN_BYTES_PER_SECOND: u64 = 1 << 20;
 const REPLY_TIMEOUT: Duration = Duration::from_secs(3);
 /// The delay after every source has failed, and the interval of the check for unreferenced blobs.
 const RETRY_DELAY: Duration = Duration::from_millis(500);
@@ -189,8 +191,12 @@ impl Fetch {
         match &self.write {
             Some(PieceWrite::Queued { offset, piece, is_last }) => {
                 let limiter = &storage.get_bulk_budget().disk;
-                if let Err(retry_at) = self.disk_ticket.poll_grant(limiter, now, piece.len() as u64)
-                {
+                if let Err(retry_at) = self.disk_ticket.poll_grant_with_floor(
+                    limiter,
+                    now,
+                    piece.len() as u64,
+                    MIN_BYTES_PER_SECOND,
+                ) {
                     return Ok(Some(retry_at));
                 }
                 let (store, offset, piece, is_last) =
@@ -224,7 +230,12 @@ impl Fetch {
         let Stage::Ready(connection) = self.stage else { return Ok(None) };
         let (offset, length) = self.download.get_next_range();
         let limiter = &storage.get_bulk_budget().network;
-        if let Err(retry_at) = self.network_ticket.poll_grant(limiter, now, length.into()) {
+        if let Err(retry_at) = self.network_ticket.poll_grant_with_floor(
+            limiter,
+            now,
+            length.into(),
+            MIN_BYTES_PER_SECOND,
+        ) {
             return Ok(Some(retry_at));
         }
         let (id, request) = (RequestId(0), Request::ReadBlob { digest, offset, length });
@@ -261,7 +272,6 @@ impl Fetch {
         };
         let target = lane.map.get_target(node, lane.id).expect("the map lists the node");
         self.asked_nodes.push(node);
-        self.download.change_source();
         self.stage = Stage::Ready(network.connect(&target));
     }
 }
