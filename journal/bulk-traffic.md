@@ -73,14 +73,27 @@ No setting reaches twice the normal value, and each one that comes closer leaves
 is therefore unchanged. The probable cause is the queue that live and bulk frames share: its delay grows with the utilization whatever paces it. Both
 targets together would need a link that sends live frames first.
 
+## Noisy hosts, and a user that never ends
+
+On 300 machines, snapshot uploads raised the median latency from 35 to 80 ms. One node's rate was 200 to 1,200 MB/s meanwhile, many times its use.
+
+Any wait for a grant counted as use, so the rate grew far above the demand, and a decrease had no effect. It now grows to four times the demand at most.
+That was not measured on many machines.
+
+Jitter also raises the 90th percentile, and with it the limit. A second rule lowered the rate by 3% in each tick while the last second's median exceeded
+1.25 times the normal one, and learned delays only below an eighth of the peak. In a model with a median of 10 ms and up to 80 ms of jitter, it lowered the median
+from 39 to 15 ms, and bulk traffic from 70% to 31% of the spare bandwidth. But the simulator's return of a zone then took 32 s instead of 12, and with a ratio of 1.5
+a follower on a nearly full link did not catch up in a minute. It was dropped. Repairs and uploads probably need different limits.
+
 ## A rebuild on limited disks
 
 `tests/known-issues/measure_rebuild.py` empties one of three log nodes at 250,000 inputs/s. A preloaded library gives each a disk of 125 MB/s and 3,000
-operations/s, with 1 ms for each sync. The machine had 32 cores and a load average of 40 to 90. Two further runs did not end within 100 s.
+operations/s, with 1 ms for each sync. The machine had 32 cores and a load average of 40 to 90. A first, longer run did not end within 100 s.
 
 | p99 of the median second, before | During the rebuild | Of the worst second | The rebuild of about 300 MB |
 |---|---|---|---|
 | 23 ms | 51 ms | 226 ms | 16 s |
+| 49 ms | 59 ms | 109 ms | 15 s |
 | 96 ms | 123 ms | 191 ms | 14 s |
 | 154 ms | 473 ms | 7.4 s | 14 s |
 | 66 ms, with one second of 3.4 s | 14 s | 16 s | 16 s |

@@ -25,6 +25,8 @@ const MIN_BYTES_PER_SECOND: f64 = (64 << 10) as f64;
 const INITIAL_FLOOR_SHARE: f64 = 0.25;
 const INITIAL_BYTES_PER_SECOND: f64 = INITIAL_BULK_BYTES_PER_SECOND as f64;
 const DECREASE_FACTOR: f64 = 0.75;
+/// A rate rises only up to this multiple of the demand, so that a decrease soon has an effect.
+const MAX_DEMAND_RATIO: f64 = 4.0;
 /// The increase in each tick grows by this share of the rate, up to `MAX_INCREASE`.
 const INCREASE_STEP: f64 = 0.004;
 const MAX_INCREASE: f64 = 0.125;
@@ -147,7 +149,9 @@ impl RateController {
         if is_in_use {
             let min_floor_share = self.busy_tick_count as f64 / FULL_FLOOR_TICKS as f64;
             self.floor_share = (self.floor_share * factor).max(min_floor_share).min(1.0);
-            self.bytes_per_second = MIN_BYTES_PER_SECOND.max(self.bytes_per_second * factor);
+            let max_rate = MAX_DEMAND_RATIO * self.demand_bytes_per_second.max(tick_rate);
+            let rate = (self.bytes_per_second * factor).min(self.bytes_per_second.max(max_rate));
+            self.bytes_per_second = MIN_BYTES_PER_SECOND.max(rate);
         } else {
             // The spare bandwidth can be much lower when the next transfer starts.
             self.floor_share += (INITIAL_FLOOR_SHARE - self.floor_share) * IDLE_DECAY;
@@ -267,6 +271,14 @@ mod tests {
             let (rate, _) = link.run_ticks(1200, LINK_RATE / 2.0, true, get_base_delay_ms);
             assert!(rate > 0.7 * LINK_RATE / 2.0, "rate={rate}");
         }
+    }
+
+    #[test]
+    fn short_waits_do_not_raise_the_rate_far_above_the_demand() {
+        let mut controller = RateController::default();
+        let demand = BulkDemand { requested_bytes: 500_000, was_throttled: true };
+        let rate = (0..1000).fold(0, |_, _| controller.tick(Some(Duration::ZERO), demand));
+        assert!((10_000_000..=40_000_000).contains(&rate), "rate={rate}");
     }
 
     #[test]
