@@ -35,7 +35,11 @@ fn generate_profile(scheduler: &mut Scheduler) -> Profile {
 
 /// Starts three log nodes with continuous traffic, and an archive that does not fail.
 pub(super) fn start_simulation(configure: impl FnOnce(&mut StoreConfig)) -> Simulation {
-    let mut scheduler = Scheduler::new(0);
+    start_simulation_with_seed(0, configure)
+}
+
+fn start_simulation_with_seed(seed: u64, configure: impl FnOnce(&mut StoreConfig)) -> Simulation {
+    let mut scheduler = Scheduler::new(seed);
     let profile = generate_profile(&mut scheduler);
     let mut simulation = Simulation::start(profile, scheduler).unwrap();
     simulation.get_bucket().lock_faults().failed_changes = None;
@@ -235,6 +239,67 @@ fn a_node_whose_archive_is_a_copy_does_not_split_the_backup() {
         simulation.check_reported_time();
         let backup = simulation.request_backup(BackupRequest::GetStatus).unwrap();
         assert_eq!(backup.list_failing_nodes(), [node]);
+    }
+}
+
+/// Restarts the metadata group's leader on a copy that lacks only the batch which it has just uploaded.
+fn start_simulation_with_recent_copy(delay: Duration) -> (Simulation, NodeId, Bucket) {
+    let mut simulation = start_simulation(|config| config.archive_after = Duration::from_hours(1));
+    simulation.run_for(delay).unwrap();
+    let (bucket, node) =
+        (simulation.get_bucket().clone(), simulation.find_leading_node(GroupId::METADATA));
+    let find_last_batch = |bucket: &Bucket| {
+        bucket.copy_objects().into_keys().rfind(|name| name.contains("metadata/batches/"))
+    };
+    let copy = Bucket::new(bucket.copy_objects(), 0);
+    while find_last_batch(&bucket) == find_last_batch(&copy) {
+        simulation.run_for(Duration::from_millis(1)).unwrap();
+    }
+    simulation.world.kill_process(node);
+    bucket.lock_faults().substitutes.insert(node, copy.clone());
+    simulation.start_node(node).unwrap();
+    (simulation, node, copy)
+}
+
+/// A known issue: only the killed node knew the batch that its copy lacks.
+#[test]
+#[should_panic(expected = "the backup has moved to the copy")]
+fn the_backup_stays_in_its_archive_if_a_copy_lacks_only_an_unannounced_batch() {
+    for delay in (0..8).map(Duration::from_secs) {
+        let (mut simulation, node, copy) = start_simulation_with_recent_copy(delay);
+        simulation.run_for(Duration::from_secs(40)).unwrap();
+        let backup = simulation.request_backup(BackupRequest::GetStatus).unwrap();
+        if backup.list_failing_nodes() != [node] {
+            simulation.check_reported_time_in(&copy);
+            assert_eq!(backup.list_failing_nodes().len(), 2, "{backup:?}");
+            panic!("the backup has moved to the copy");
+        }
+        simulation.check_reported_time();
+    }
+}
+
+/// A known issue: the groups upload concurrently, before a new batch distinguishes the archives.
+#[test]
+#[should_panic(expected = "neither archive restores")]
+fn one_archive_restores_the_time_that_is_confirmed_just_after_a_restart_on_a_copy() {
+    // About one seed in ten has the race.
+    for seed in 0..200 {
+        let mut simulation = start_simulation_with_seed(seed, |config| {
+            config.archive_after = Duration::from_hours(1)
+        });
+        let node = simulation.find_leading_node(GroupId::METADATA);
+        let copy = Bucket::new(simulation.get_bucket().copy_objects(), 0);
+        simulation.wait_for_backup();
+        simulation.world.kill_process(node);
+        simulation.get_bucket().lock_faults().substitutes.insert(node, copy.clone());
+        simulation.start_node(node).unwrap();
+        simulation.run_for(Duration::from_millis(100)).unwrap();
+        let time = simulation.wait_for_backup();
+        let is_restorable = [simulation.get_bucket(), &copy].into_iter().any(|bucket| {
+            let bucket = Bucket::new(bucket.copy_objects(), 0);
+            prepare_restore(&bucket, None).unwrap().config.time >= time
+        });
+        assert!(is_restorable, "neither archive restores {time}: seed={seed}");
     }
 }
 
