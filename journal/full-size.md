@@ -91,6 +91,10 @@ The planner priced a move by its agent's CPU time alone, and moved again before 
 The price, 0.1 s for each MB, and the standbys that stay together cut the restores without faults from 115 to 27 a second, and left the latency as it was. The price is left out, because a sudden peak then had 98.6% on time
 in the model. The rows are single runs on hosts whose contention varied, so only the difference from the first is certain. The gains of the chosen parts were not measured one by one.
 
+## The third run, on 83d3379a
+
+The question is whether the whole target, 16 GB with every event in one run, now keeps the promise of 15 s, and what share is on time.
+
 ## What stands in the way
 
 - A lost zone's states need seconds. A log node here sends about 190 MB/s beside its live traffic, so the 1.8 GB take at least 5 s from two nodes. Only standbys avoid that, and states below about 10 MB have none.
