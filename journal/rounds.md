@@ -102,8 +102,14 @@ must fix the thread count, and was not made.
 ## Simulator tests that depend on their seeds
 
 Any change of timing draws other random numbers. With all switches off and other seeds, `appends_are_acknowledged_although_each_commit_takes_seconds` and
-`a_node_is_rebuilt_from_limited_disks_without_delaying_appends` each failed in one of six seed sets. `a_node_whose_archive_is_a_copy_does_not_split_the_backup` failed
-in two of seven with the wait without an interval: the backup reported a time that its bucket did not restore. These three causes were not found.
+`a_node_is_rebuilt_from_limited_disks_without_delaying_appends` each failed in one of six seed sets. These two causes were not found.
+
+`a_node_whose_archive_is_a_copy_does_not_split_the_backup` failed in 4 of 64 seeds. It can kill the metadata group's leader before that node has announced the only batch
+that the copy lacks. If the node is elected again, its next batch is the latest, and the whole backup moves to the copy. With `backup wait` at most 100 ms after the restart, neither archive restored the reported
+time in 4 of 100 seeds; from 500 ms on, one did in all 200. This is a [known issue](../docs/known-issues.md#backups-and-restores).
+
+One seed of the variant `releases` stalled a subscriber. Its client had a timeout of 300 ms and presumed that a frozen follower led. An attempt at that node had a longer
+timeout, so each operation ended without a change of the route. A request or a subscription that expires at an unannounced node now changes it.
 
 `short_delays_of_the_leader_cause_no_election` failed in at least five of 24. Its first pause followed an idle gap of its setup, and the two together
 exceeded the minimum timeout. It now appends continuously first.

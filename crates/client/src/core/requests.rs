@@ -319,6 +319,11 @@ impl Requests {
             if context.now >= request.retry_time {
                 request.report_failure(context, None);
                 request.failure_count += 1;
+            } else if context.now >= request.deadline
+                && let (Some(destination), Recipient::Leader(group)) =
+                    (request.destination, request.recipient)
+            {
+                context.router.report_expiry(group, destination);
             }
             if context.now >= check_time || request.find_destination(context) != request.destination
             {

@@ -206,13 +206,18 @@ impl Router {
         }
     }
 
+    /// Returns whether another node than `destination` was announced as the leader of its term.
+    fn is_guess(&self, group: GroupId, destination: Destination) -> bool {
+        self.routes.get(&group).is_some_and(|route| {
+            route.term == destination.term
+                && route.announced_node.is_some_and(|node| node != destination.node)
+        })
+    }
+
     /// Returns how long a request waits for `destination`. An announced leader can be delaying the
     /// request on purpose, and its successor would announce itself, so that wait is long.
     pub(super) fn get_attempt_timeout(&self, group: GroupId, destination: Destination) -> Duration {
-        let is_guess = self.routes.get(&group).is_some_and(|route| {
-            route.term == destination.term
-                && route.announced_node.is_some_and(|node| node != destination.node)
-        });
+        let is_guess = self.is_guess(group, destination);
         let find_link = || self.links.get(&(self.cluster_map.get_lane(group), destination.node));
         is_guess.then(find_link).flatten().map_or(ATTEMPT_TIMEOUT, |link| {
             (link.handshake_time * UNANNOUNCED_TIMEOUT_FACTOR)
@@ -248,6 +253,14 @@ impl Router {
             None if self.now < route.trusted_until => {}
             Some(Error::NotLeader { leader: None, .. }) | None => self.select_next_replica(group),
             Some(_) => {}
+        }
+    }
+
+    /// Learns from an operation that reached its deadline before `destination` answered. If every
+    /// operation's timeout is below the attempt's, nothing else moves the route from a frozen node.
+    pub(super) fn report_expiry(&mut self, group: GroupId, destination: Destination) {
+        if self.is_guess(group, destination) {
+            self.report_failure(group, destination, None);
         }
     }
 

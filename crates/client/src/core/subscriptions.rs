@@ -299,6 +299,9 @@ impl Subscriptions {
             }
             let deadline = *stream.deadline.get_or_insert(now + self.timeout);
             if now >= deadline {
+                if let Some((destination, _)) = stream.request {
+                    context.router.report_expiry(shard, destination);
+                }
                 stream.cancel_request(context, &mut self.by_request);
                 let error = context.router.describe_timeout(shard, stream.last_error.take());
                 (stream.subscription.sink)(Err(error));

@@ -110,6 +110,47 @@ fn finds_the_leader_without_an_announcement() {
 }
 
 #[test]
+fn leaves_a_frozen_follower_although_every_timeout_is_below_that_of_an_attempt() {
+    /// Runs one operation for `SHORT_TIME`, and returns whether it has succeeded.
+    type Operation = fn(&mut Model) -> bool;
+    const CLIENT_TIMEOUT: Duration = Duration::from_millis(40);
+    let run_request: Operation = |model| {
+        let (sender, response) = mpsc::channel();
+        let callback = Box::new(move |result: Result<_, _>| sender.send(result.is_ok()).unwrap());
+        let (recipient, request) =
+            (Recipient::Leader(SHARD), Request::Shard(ShardRequest::GetStatus));
+        model.core.submit_request(model.now, recipient, request, CLIENT_TIMEOUT, callback);
+        model.run_for(SHORT_TIME);
+        response.try_recv().unwrap()
+    };
+    let run_append: Operation = |model| {
+        let result = submit_record(model, b"", None);
+        model.run_for(SHORT_TIME);
+        result.try_recv().unwrap().is_ok()
+    };
+    let run_subscription: Operation = |model| {
+        let chunks = subscribe(model, 100);
+        model.run_for(SHORT_TIME);
+        chunks.try_recv().unwrap().is_ok()
+    };
+    let operations =
+        [("request", run_request), ("append", run_append), ("subscription", run_subscription)];
+    let results = operations.map(|(name, run_operation)| {
+        let config =
+            tailfold_client::core::CoreConfig { timeout: CLIENT_TIMEOUT, ..Default::default() };
+        let mut model = Model::with_config(config);
+        model.run_for(SHORT_TIME);
+        model.frozen_nodes[1] = true;
+        // The refusal routes the shard to node 1, while node 0 stays its leader.
+        let leader = Some(NodeId::new(Role::Log, 1));
+        model.request_refusal = Some(Error::NotLeader { group: SHARD, leader });
+        assert!(!run_operation(&mut model), "the frozen node has answered the {name}");
+        (name, (0..3).any(|_| run_operation(&mut model)))
+    });
+    assert_eq!(results, [("request", true), ("append", true), ("subscription", true)]);
+}
+
+#[test]
 fn a_request_is_retried_after_a_freeze_of_its_own_process() {
     for (omits_freezes, is_shard_healthy) in [(true, true), (true, false), (false, true)] {
         let config = tailfold_client::core::CoreConfig {

@@ -82,6 +82,8 @@ pub struct Model {
     pub append_request_count: usize,
     /// Refuses the next appends, one for each element.
     pub refusals: VecDeque<Error>,
+    /// Refuses the next request that has a response.
+    pub request_refusal: Option<Error>,
     /// The next appends are applied and their connection breaks before the response.
     pub lost_response_count: usize,
     /// Ends each accepted subscription that is behind the tail.
@@ -118,6 +120,7 @@ impl Model {
             log: Vec::new(),
             append_request_count: 0,
             refusals: VecDeque::new(),
+            request_refusal: None,
             lost_response_count: 0,
             read_error: None,
             subscribe_request_count: 0,
@@ -237,6 +240,7 @@ impl Model {
                 subscriptions.remove(&subscription);
                 return;
             }
+            _ if self.request_refusal.is_some() => Err(self.request_refusal.take().unwrap()),
             _ if node != self.leader => Err(self.build_not_leader_error()),
             ShardRequest::Subscribe { start, credit_bytes, .. } => {
                 let next_sequence = if let SubscriptionStart::At(sequence) = start {
