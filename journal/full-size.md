@@ -95,9 +95,30 @@ in the model. The rows are single runs on hosts whose contention varied, so only
 
 The question is whether the whole target, 16 GB with every event in one run, now keeps the promise of 15 s, and what share is on time.
 
+It does. The run of 420 s at 160,000 inputs/s checked all 67 million outputs and every state, with no violation. The longest stall was 12.9 s, and the longest latency 13.5 s. This build also has
+[one report for each round](rounds.md), a cap on the bulk rate, and module ranges that tolerate jitter, so the run shows no single change's gain.
+
+| Seconds and event | On time | p50 and p99 of the median second, ms | Agents: own, tunnel, withheld, idle | Each log node: cores, MB/s sent, MB/s written, withheld | Why the last were last |
+|---|---|---|---|---|---|
+| The ledger before, 250,000/s | 99.3% | 11 to 23; 68 to 112 | | | One load machine had 98.2%, the others 99.8% |
+| 0 to 100: first snapshots | 97.8% | 21; 94 | 43%, 7%, 3%, 48% | 1.5; 87; 293; 12% | 12% were late in the first 10 s, while the shards spread the new application |
+| 100 to 160: none | 99.7% | 19; 70 | 42%, 8%, 4%, 47% | 1.2; 42; 47; 11% | Probably the log node that lost 36% of its CPU time |
+| 160 to 185: ten frozen and five slow agents | 98.3% | 21; 86 | | | Restores |
+| 210 to 230: a zone is cut off | 72.6% | 56; 4,800 | Remaining ones: 64%, 10%, 4%, 22% | 2.1; 177; 43; 18% | The six remaining log nodes sent 150 to 220 MB/s, the tunnel's limit |
+| 230 to 280: it has returned | 92.9% | 35; 166 | 43%, 8%, 4%, 45% | 1.3; 62; 54; 22% | Not traced. The hosts withheld twice as much from here on |
+| 285 to 360: all nodes restart | 93.5% | 32; 918 | | 134 MB/s sent | 800 to 1,800 restores a second, and 57 elections |
+| 370 to 420: a deployment | 94.2% | 29; 166 | 44%, 7%, 4%, 45% | 1.4; 67; 67; 21% | Not traced |
+| 120 to 420 | 94.0% | 29; 161 | | | |
+
+Without events, the median is twice the limit of 10 ms, and the scorers have no more late outputs than the ledger. The hottest merchants waited for 8 to 10 ms, folded for 0.7 ms, and committed for 3 to 5 ms.
+With events they have 5.3% more, against a target of 0.5%. Each input was folded 1.055 times, of which 0.04 were refolds. One agent was found slow.
+
+The load was 49% to 50% of the agents' measured capacity, and 44% of their CPU time. That is below the target's 55% to 70%, and the rate is below its 250,000 inputs/s.
+
 ## What stands in the way
 
 - A lost zone's states need seconds. A log node here sends about 190 MB/s beside its live traffic, so the 1.8 GB take at least 5 s from two nodes. Only standbys avoid that, and states below about 10 MB have none.
 - The remaining agents are at 85% of their capacity, where the queues of hot keys exceed 100 ms.
 - Histories for planned moves and standbys, 25 to 170 MB/s here, take no part in the bulk budget.
+- A rolling restart restores every state at least twice, on a substitute and again on its owner, through the same links.
 - Log nodes that lose CPU time still changed a leader every 3 to 20 s.
