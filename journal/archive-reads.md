@@ -34,7 +34,30 @@ Two things failed at first:
 
 A scan of all states still replays each workload through its own queries. Neighbors share ranges through the cache, so with the default cache it
 reads about each byte once. With 8 MiB it read 2.6 times the segment. The live p99 was 65 and 224 ms alone, and 126 and 315 ms beside two
-readers, at a load average above 100. That shows nothing, and needs a quiet machine.
+readers, at a load average above 100. That shows nothing.
+
+### The live p99 on an idle machine
+
+Commit 292d8f2e ran three times on a 32-core AMD EPYC virtual machine, with 100 ms for each request, a tenth throttled, and a cache of 8 MiB. One reader
+repeats `states`, and one `verify` of the quietest merchant. Each repeat has two pairs of runs of 8 s.
+
+```sh
+tailfold bench --shards 4 --agents 4 --workloads 400 --rate 300000 --warmup 0s --duration 4s --tuning store.merge_fan_in=4 \
+  --tuning store.final_segment_size_bytes=32000000 --data-dir small
+scripts/with-minio scripts/measure-archive.py small --workloads 400 --conditions throttled --cases '^verify$' --live-rate 100000
+```
+
+| Repeat | p99 alone, ms | Beside the readers, ms | Ratio; the target is 1.2 |
+|---|---|---|---|
+| 1 | 8.32, 9.21 | 9.47, 9.34 | 1.14, 1.01 |
+| 2 | 8.16, 9.21 | 9.15, 8.77 | 1.12, 0.95 |
+| 3 | 8.38, 7.97 | 9.41, 9.21 | 1.12, 1.16 |
+
+All six pairs meet the target, but they are weak evidence for the archive. A node held only 50 to 62 MB, and the first shard one or two final segments.
+`verify` by itself made 0, 0 and 1 requests, so that reader was mostly a loop of local replays. The script does not count requests during the live load,
+so those of `states` are unknown. A history of many times the cache remains to be measured.
+
+One trial of the older commit d9f838d8 on a busy machine, at 20,000 inputs/s and 30 ms, had 32 and 35 ms alone, and 56 and 54 ms beside the readers.
 
 ## Layout
 

@@ -52,7 +52,33 @@ of 1, because the benchmark's scattered fill of 1 GB took over 45 s there and en
 `state/1GB` and `state/1GB-kill` need a sequential fill. The longest stall of that state without a fault is not measured.
 
 The ledger at 100,000 inputs/s, three alternating runs each: 25.8 to 32 CPU seconds for a million inputs and a p99 of 7.6 to 9.8 ms
-with 0.4, and 26.2 to 30 and 7.2 to 7.9 ms with this change and its contemporaries. Its bytes were not measured.
+with 0.4, and 26.2 to 30 and 7.2 to 7.9 ms with this change and its contemporaries. A [later comparison](rounds.md#against-04-on-an-idle-machine) at 250,000 inputs/s, which includes other
+changes, wrote 161 to 163 bytes for each input and replica, against 157 to 159.
+
+### The bytes that a state adds
+
+Commit 292d8f2e ran five cases at once, three times, on the same kind of machine with the data in memory. Each case had four one-core agents, and the log nodes
+and loads of all five shared twelve cores. No run had a violation or an election. The virtual CPUs waited for the host for 52, 12 and 89 s in repeats of about
+145 s, which included another measurement.
+
+```sh
+tailfold bench --guest scorer --work-us 500 --agent-cores 12-15 --shards 2 --rate 5000 --max-key-cores 0.25 \
+  --workloads 500 --state-size 100KB --warmup 45s --duration 30s
+```
+
+A cell has the three repeats in order. The added bytes are a third of the difference from the 8-byte states of the same repeat.
+
+| States | Bytes written for each input, three replicas | Added to one replica; the target is 1,000 | Bytes that agents sent for each input | p99 ms |
+|---|---|---|---|---|
+| 500 of 8 bytes | 4,463; 4,866; 4,468 | | 253; 260; 254 | 15, 13, 15 |
+| 500 of 100 KB | 5,124; 5,557; 5,007 | 220; 230; 180 | 347; 353; 348 | 14, 13, 15 |
+| 500 of 1 MB | 4,677; 5,155; 4,613 | 71; 96; 48 | 300; 299; 293 | 15, 15, 14 |
+| 100 of 10 MB | 13,580; 5,311; 6,706 | **3,039**; 148; 746 | 1,254; 260; 589 | 18, 14, 15 |
+| 16 of 100 MB | 4,721; 6,761; 4,912 | 86; 632; 148 | 242; 251; 242 | 32, 15, 20 |
+
+Eleven of twelve runs meet the target. In the other, the agents sent 1,000 bytes more for each input, or 150 MB in all, which equals 15 snapshots. The likely cause
+is that first snapshots were still waiting for their uploads after 45 s, but the count of snapshots was not recorded. The runs are again too short for the second
+snapshot of a state of 10 MB or more. Folds for each input were 0.99 to 1.03.
 
 ## What failed
 

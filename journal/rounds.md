@@ -89,7 +89,40 @@ Two alternating pairs on a busy machine, with the data on tmpfs, counted with `p
 The guesses that a cheap application uses more agents, or that load reports add frames, were wrong. Three other things each move the figure by as much as
 the reported difference: the host's speed, by up to 4.6; whether a node's lanes [share one thread or two](elastic-threads.md), by 1.8, since one thread is
 close to its limit of 80% at this rate; and the page faults of a growing heap, by 0.1 to 1.5. A small regression can hide below them. A comparison on an idle machine
-must fix the thread count, and was not made.
+must fix the thread count. The next one did not.
+
+### Against 0.4 on an idle machine
+
+Release 0.4 and commit 292d8f2e alternated three times on an idle 32-core AMD EPYC virtual machine. Each run was `tailfold bench --rate 250000 --agents 12
+--duration 10s` with the options of its row, and a freeze had `--fault-duration 3s`. None of the 30 runs had a violation. A cell has the three repeats in order.
+
+| Case | Figure | Release 0.4 | 292d8f2e |
+|---|---|---|---|
+| The ledger | p50 ms | 5.9, 6.0, 6.0 | 6.8, 5.9, 5.7 |
+| | p99 ms | 11.5, 10.5, 10.0 | 11.7, 10.0, 9.7 |
+| | CPU s per million | 17.1, 16.4, 17.3 | 25.7, 18.3, 17.0 |
+| | Bytes written for each input and replica | 158, 159, 157 | 161, 163, 162 |
+| `--fault freeze-agent` | Longest stall, ms | 52, 65, 53 | 64, 58, 52 |
+| | CPU s per million | 17.5, 17.6, 18.0 | 24.3, 19.3, 17.5 |
+| `--fault freeze-log-leader` | Longest stall, ms | 270, 230, 182 | 158, 191, 185 |
+| | Recovery, ms | 300, 300, 200 | 1,000, 200, 200 |
+| | CPU s per million | 16.8, 18.2, 16.8 | 21.6, 18.5, 16.9 |
+| `--profile mixed` | p50 ms | 7.8, 8.1, 7.8 | 7.7, 7.3, 7.2 |
+| | p99 ms | 25.6, 23.8, 24.2 | 29.6, 23.6, 24.5 |
+| | Longest stall, ms | 66, 76, 60 | 94, 72, 76 |
+| | CPU s per million | 33.8, 33.2, 32.5 | 40.4, 32.7, 32.0 |
+| `--rate 1000` | p50 ms | 1.99, 1.50, 1.50 | 1.61, 1.35, 1.42 |
+| | p99 ms | 3.8, 2.8, 2.7 | 3.0, 2.4, 2.7 |
+| | CPU s per million | 1,930, 1,616, 1,572 | 1,594, 1,438, 1,453 |
+| All five | Seconds that the virtual CPUs waited for the host, of about 68 × 32 | 0.3, 1.6, 0.2 | 2.0, 0.5, 0.3 |
+
+Takeovers are no slower than with 0.4. The mixed profile's p99 is equal in two repeats, and its slower run had one election without a fault. Its 10 s include
+the creation of the workloads. The ledger writes 2% to 3% more bytes.
+
+The CPU regression is still neither confirmed nor excluded. In the three cases of the ledger at this rate, 292d8f2e took 28% to 50% more in the first repeat, 2% to 11% more
+in the second, and the same within 3% in the third. Release 0.4 stayed between 16.4 and 18.2 in all nine runs. The first repeat's excess was in the agents as well as
+the log nodes, so the count of lane threads alone does not explain it. Neither does the withheld time, which was at most 0.2 s in each of those runs. Other tenants
+of the host may have slowed the cores, which was not measured.
 
 ## What failed
 
@@ -119,7 +152,7 @@ exceeded the minimum timeout. It now appends continuously first.
 - A round still costs about 8 ms of CPU time over all processes, so a p50 of 2.5 ms at 15 CPU s per million needs about a sixth of that. In a profile no
   removable part has over 3%: marks have 1.3%, and hard states 0.4%. The rest is sends, wake-ups and cold caches. It needs one stream for each pair of nodes, and one for each lane and agent.
 - Six mechanisms still delay work: the round with its deferred reads, the client's flush interval, the thread's shared WAL job, the followers' batches, verdicts that wait for a feed, and now the paced reports. No setting was removed.
-- The effect on takeovers and on the mixed profile was not measured on an idle machine. A paced agent answers within one to two intervals, so at 8 ms its timeout can rise from 20 to about 32 ms.
+- A paced agent answers within one to two intervals, so at 8 ms its timeout can rise from 20 to about 32 ms. On an idle machine, takeovers were measured only with the ledger.
 - With many shards and few inputs for each agent, a leader still sends about one feed for each input.
 - Seals still encode the changed workloads on the lane.
 - The WAL is unchanged. It reuses its files after its first minute, so pre-written ones would speed only that minute. A fixed size needs backpressure for a WAL that
