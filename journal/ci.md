@@ -68,9 +68,10 @@ Six of the seven changed tests that were repeated passed 3 of 3 runs under the s
 |---|---|---|---|---|
 | Cold, beside other builds, at a load of 70 to 390 | 1,716 s | 14,400 s | 82 s | Six tests failed: three by their own set-up, three after other changes |
 | Cold, on an idle machine | 624 s | 15,500 s | 273 s | Passed |
+| Cold, with 28 checks, on an idle machine and a contended host | 889 s | 15,950 s | 5,989 s | Passed |
 
-The critical path is the build, at 244 s, and then `cargo test --workspace`, at 380 s. Downloads and system packages were already cached. A run beside a
-process that saturates the disk, and the whole test command on two cores, are still to be made.
+The critical path is the build, at 244 s, and then `cargo test --workspace`, at 380 s. Downloads and system packages were already cached. A warm run beside a
+process that saturated the disk passed in 414 s. On two cores, the process tests take 21 minutes and the simulator's 16.
 
 ## What remains
 
