@@ -15,6 +15,6 @@ pub enum Priority {
 impl Priority {
     #[inline]
     pub fn from_input(input: &InputRecord<'_>) -> Self {
-        if input.cause.remove_mark().0.is_empty() { Self::Live } else { Self::Bulk }
+        if input.cause.remove_marks().0.is_empty() { Self::Live } else { Self::Bulk }
     }
 }

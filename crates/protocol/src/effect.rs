@@ -80,47 +80,108 @@ impl InputCause<'_> {
     }
 }
 
-/// Starts a cause that has a restored time. No variant of [`InputCause`] has this index.
-const RESTORE_MARK: u8 = 0x7f;
+/// What a shard records about an input apart from its [`InputCause`].
+///
+/// Each present field is encoded as its tag and its value, in the order of the fields.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct InputMarks {
+    /// A restored cluster saved the input during its pause. The input precedes the timers that became
+    /// due after this time.
+    pub restored_time: Option<Timestamp>,
+    /// The time of an imported input in the system that it came from.
+    pub original_time: Option<Timestamp>,
+    /// The version of the application's tables that the input reads.
+    pub table_version: Option<u64>,
+    /// The number of the token that appended the input.
+    pub token_number: Option<u32>,
+}
 
-/// The encoding of an [`InputCause`], which is empty for an input from a producer. If a restored
-/// cluster saved the input during its pause, a mark with the restored time precedes that.
+// No variant of `InputCause` has one of these indexes.
+const RESTORED_TIME_TAG: u8 = 0x7f;
+const ORIGINAL_TIME_TAG: u8 = 0x7e;
+const TABLE_VERSION_TAG: u8 = 0x7d;
+const TOKEN_NUMBER_TAG: u8 = 0x7c;
+
+impl InputMarks {
+    #[inline]
+    fn encode_into(&self, buffer: &mut Vec<u8>) {
+        encode_mark(RESTORED_TIME_TAG, self.restored_time, buffer);
+        encode_mark(ORIGINAL_TIME_TAG, self.original_time, buffer);
+        encode_mark(TABLE_VERSION_TAG, self.table_version, buffer);
+        encode_mark(TOKEN_NUMBER_TAG, self.token_number, buffer);
+    }
+
+    /// Advances `bytes` past the marks at its start.
+    #[inline]
+    fn decode_prefix(bytes: &mut &[u8]) -> Self {
+        Self {
+            restored_time: decode_mark(RESTORED_TIME_TAG, bytes),
+            original_time: decode_mark(ORIGINAL_TIME_TAG, bytes),
+            table_version: decode_mark(TABLE_VERSION_TAG, bytes),
+            token_number: decode_mark(TOKEN_NUMBER_TAG, bytes),
+        }
+    }
+}
+
+#[inline]
+fn encode_mark<T: Serialize>(tag: u8, value: Option<T>, buffer: &mut Vec<u8>) {
+    if let Some(value) = value {
+        encode_into(&(tag, value), buffer);
+    }
+}
+
+/// Leaves a malformed mark in `bytes`, which then fail to decode as a cause.
+#[inline]
+fn decode_mark<'a, T: Deserialize<'a>>(tag: u8, bytes: &mut &'a [u8]) -> Option<T> {
+    let mut remainder = bytes.strip_prefix(&[tag])?;
+    let value = decode_prefix(&mut remainder).ok()?;
+    *bytes = remainder;
+    Some(value)
+}
+
+/// The encoding of an input's [`InputMarks`], and then of its [`InputCause`] unless it is from a producer.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct EncodedCause<'a>(#[serde(with = "serde_bytes")] pub &'a [u8]);
 
 impl<'a> EncodedCause<'a> {
-    /// Exceeds the size with a mark and the longest application name and key.
+    /// Exceeds the size with all marks and the longest application name and key.
     pub const MAX_BYTES: usize = 512;
 
     #[inline]
     pub fn decode(self) -> Result<Option<InputCause<'a>>, DecodeError> {
-        let Self(cause) = self.remove_mark();
+        let Self(cause) = self.remove_marks();
         if cause.is_empty() { Ok(None) } else { decode_value(cause).map(Some) }
     }
 
-    /// Returns the cause with a mark that makes its input precede the timers that became due after
-    /// `restored_time`. Replaces an earlier mark and the content of `buffer`.
-    pub fn mark_restored(self, restored_time: Timestamp, buffer: &mut Vec<u8>) -> EncodedCause<'_> {
+    /// Returns the cause with `marks` instead of its own. Replaces the content of `buffer`.
+    #[inline]
+    pub fn with_marks<'b>(self, marks: &InputMarks, buffer: &'b mut Vec<u8>) -> EncodedCause<'b> {
         buffer.clear();
-        encode_into(&(RESTORE_MARK, restored_time), buffer);
-        buffer.extend_from_slice(self.remove_mark().0);
+        marks.encode_into(buffer);
+        buffer.extend_from_slice(self.remove_marks().0);
         EncodedCause(buffer)
+    }
+
+    /// Returns the cause with [`InputMarks::restored_time`] set. Replaces the content of `buffer`.
+    pub fn mark_restored(self, restored_time: Timestamp, buffer: &mut Vec<u8>) -> EncodedCause<'_> {
+        let marks = InputMarks { restored_time: Some(restored_time), ..self.get_marks() };
+        self.with_marks(&marks, buffer)
+    }
+
+    #[inline]
+    pub fn get_marks(mut self) -> InputMarks {
+        InputMarks::decode_prefix(&mut self.0)
     }
 
     #[inline]
     pub fn find_restored_time(self) -> Option<Timestamp> {
-        self.split_mark().map(|(restored_time, _)| restored_time)
+        self.get_marks().restored_time
     }
 
     #[inline]
-    pub fn remove_mark(self) -> Self {
-        self.split_mark().map_or(self, |(_, cause)| cause)
-    }
-
-    #[inline]
-    fn split_mark(self) -> Option<(Timestamp, Self)> {
-        let mut remainder = self.0.strip_prefix(&[RESTORE_MARK])?;
-        Some((decode_prefix(&mut remainder).ok()?, Self(remainder)))
+    pub fn remove_marks(mut self) -> Self {
+        InputMarks::decode_prefix(&mut self.0);
+        self
     }
 }
 
@@ -139,7 +200,23 @@ mod tests {
             let marked = cause.mark_restored(Timestamp(5), &mut first);
             let marked = marked.mark_restored(Timestamp(900), &mut second);
             assert_eq!(marked.find_restored_time(), Some(Timestamp(900)));
-            assert_eq!((marked.decode().unwrap(), marked.remove_mark()), (expected, cause));
+            assert_eq!((marked.decode().unwrap(), marked.remove_marks()), (expected, cause));
+        }
+    }
+
+    #[test]
+    fn every_combination_of_marks_decodes_beside_its_cause() {
+        let dismissal = InputCause::DismissTimers { end: InputOffset(7) };
+        let (encoded, mut buffer) = (encode_value(&dismissal), Vec::new());
+        for bits in 0..16 {
+            let marks = InputMarks {
+                restored_time: (bits & 1 != 0).then_some(Timestamp(5)),
+                original_time: (bits & 2 != 0).then_some(Timestamp(-6)),
+                table_version: (bits & 4 != 0).then_some(0x7c),
+                token_number: (bits & 8 != 0).then_some(u32::MAX),
+            };
+            let marked = EncodedCause(&encoded).with_marks(&marks, &mut buffer);
+            assert_eq!((marked.get_marks(), marked.decode().unwrap()), (marks, Some(dismissal)));
         }
     }
 
