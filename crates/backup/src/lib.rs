@@ -45,6 +45,7 @@ mod progress;
 mod reader;
 mod restore;
 mod setup;
+mod shared_end;
 mod uploader;
 mod verifier;
 

@@ -27,6 +27,7 @@ use crate::{
     node::NodeBackup,
     object::ObjectRequests,
     progress::CheckProgress,
+    shared_end::SharedEnd,
 };
 
 const MAX_BATCH_BYTES: u64 = 16 << 20;
@@ -149,6 +150,8 @@ struct Uploader {
     due_group_time: Option<Timestamp>,
     requested_time: Timestamp,
     maintenance: Maintenance,
+    /// `Some` for the metadata group.
+    shared_end: Option<SharedEnd>,
 }
 
 impl GroupBackup {
@@ -175,6 +178,9 @@ impl GroupBackup {
         let (mut actions, mut max_bytes) = (BackupActions::default(), share_bytes);
         if let Some(uploader) = &mut self.uploader {
             uploader.collect_job(tick, store, &self.buffer);
+            if let Some(shared_end) = &mut uploader.shared_end {
+                shared_end.tick(tick.now.monotonic, tick.shard_count, store);
+            }
             let uploaded_time = uploader.last_batch.map(|batch| batch.time);
             self.buffer.drop_entries(|entry, _| Some(entry.time) < uploaded_time);
             actions = uploader.tick(tick, store, &self.buffer, share_bytes / BATCHES_PER_BUFFER);
@@ -228,9 +234,17 @@ impl GroupBackup {
         }
         // A restore cannot always tell a refused batch from a missing one. It notices the absence of
         // those that the index counts, so only these are confirmed.
-        if matches!(request, BackupRequest::Upload { time } if indexed_time < Some(time)) {
-            let indexed = indexed_time.map(|end| Period { start: Timestamp::default(), end });
-            status.restorable_period = Period::intersect_all([status.restorable_period, indexed]);
+        let BackupRequest::Upload { time } = request else { return Some(status) };
+        let mut limit_period = |end: Option<Timestamp>| {
+            let limit = end.map(|end| Period { start: Timestamp::default(), end });
+            status.restorable_period = Period::intersect_all([status.restorable_period, limit]);
+        };
+        if indexed_time < Some(time) {
+            limit_period(indexed_time);
+        } else if let Some(shared_end) = &mut self.uploader.as_mut()?.shared_end {
+            let (end, error) = shared_end.request_time(time);
+            limit_period(end);
+            status.error = status.error.or(error.map(str::to_owned));
         }
         Some(status)
     }
@@ -302,6 +316,7 @@ impl Uploader {
             due_group_time: None,
             requested_time: Timestamp::default(),
             maintenance: Maintenance::new(now, CheckProgress::default()),
+            shared_end: (store.get_group() == GroupId::METADATA).then(SharedEnd::default),
         }
     }
 

@@ -278,9 +278,8 @@ fn the_backup_stays_in_its_archive_if_a_copy_lacks_only_an_unannounced_batch() {
     }
 }
 
-/// A known issue: the groups upload concurrently, before a new batch distinguishes the archives.
+/// The groups upload concurrently, before a new batch distinguishes the archives.
 #[test]
-#[should_panic(expected = "neither archive restores")]
 fn one_archive_restores_the_time_that_is_confirmed_just_after_a_restart_on_a_copy() {
     // About one seed in ten has the race.
     for seed in 0..200 {
