@@ -4,7 +4,7 @@ use std::collections::VecDeque;
 
 use tailfold_protocol::{
     Error,
-    import::{ImportExtension, ImportRef, ImportStatus},
+    idempotency_prefix::{PrefixExtension, PrefixRef, PrefixStatus},
     limits::MAX_KEY_QUERY_BATCH_BYTES,
     records::{KeyQueryBatch, KeyStatus},
     shard::{ShardRequest, ShardResponse},
@@ -16,33 +16,33 @@ use crate::{Client, error::describe_wrong_response};
 const FULL_REQUEST_BYTES: usize = MAX_KEY_QUERY_BATCH_BYTES - 1024;
 
 impl Client {
-    /// Returns what the cluster remembers of an import's earlier runs, after advancing the time of
+    /// Returns what the cluster remembers of a prefix usage's earlier runs, after advancing the time of
     /// its shard. It needs the permission to append.
-    pub async fn find_import(&self, import: &ImportRef) -> Result<ImportStatus, Error> {
-        self.request_import(import, ShardRequest::FindImport(import.clone())).await
+    pub async fn find_prefix(&self, usage: &PrefixRef) -> Result<PrefixStatus, Error> {
+        self.request_prefix(usage, ShardRequest::FindPrefix(usage.clone())).await
     }
 
-    /// Records that the import has the records of `file_hash`, and returns its status afterward. From
+    /// Records that the prefix usage has the records of `file_hash`, and returns its status afterward. From
     /// format version 5, this has no effect if `extension` expects another hash, or if the shard is at
-    /// its limit of imports.
-    pub async fn extend_import(
+    /// its limit of prefix usages.
+    pub async fn extend_prefix(
         &self,
-        import: &ImportRef,
+        usage: &PrefixRef,
         file_hash: u64,
-        extension: ImportExtension,
-    ) -> Result<ImportStatus, Error> {
+        extension: PrefixExtension,
+    ) -> Result<PrefixStatus, Error> {
         let (file_hash, extension) = (Some(file_hash), Some(extension));
-        let request = ShardRequest::RecordImport { import: import.clone(), file_hash, extension };
-        self.request_import(import, request).await
+        let request = ShardRequest::RecordPrefix { prefix: usage.clone(), file_hash, extension };
+        self.request_prefix(usage, request).await
     }
 
-    async fn request_import(
+    async fn request_prefix(
         &self,
-        import: &ImportRef,
+        usage: &PrefixRef,
         request: ShardRequest,
-    ) -> Result<ImportStatus, Error> {
-        let response = self.request_shard(self.locate_shard(import.app, &import.key), request);
-        expect_variant!(response.await?, ShardResponse::Import)
+    ) -> Result<PrefixStatus, Error> {
+        let response = self.request_shard(self.locate_shard(usage.app, &usage.key), request);
+        expect_variant!(response.await?, ShardResponse::Prefix)
     }
 
     /// Returns the status of each query's idempotency key, in order. It needs the permission to

@@ -102,14 +102,14 @@ pub enum ShardRequest {
     ListHeartbeats,
     /// Returns `RedriveCounts`, of the requests with this [`crate::origin::RedriveCall::id`].
     GetRedriveCounts { app: AppId, call_id: u64 },
-    /// Returns `Import`.
-    FindImport(crate::import::ImportRef),
-    /// Precedes the new records that `file_hash` covers. Returns `Import`.
-    RecordImport {
-        import: crate::import::ImportRef,
+    /// Returns `Prefix`.
+    FindPrefix(crate::idempotency_prefix::PrefixRef),
+    /// Precedes the new records that `file_hash` covers. Returns `Prefix`.
+    RecordPrefix {
+        prefix: crate::idempotency_prefix::PrefixRef,
         file_hash: Option<u64>,
         #[serde(default, with = "crate::version::optional_since_v5")]
-        extension: Option<crate::import::ImportExtension>,
+        extension: Option<crate::idempotency_prefix::PrefixExtension>,
     },
 }
 
@@ -260,7 +260,7 @@ pub enum ShardResponse {
     Origins(Vec<(InputOffset, InputOrigin)>),
     Delivered(DeliveryReceipt),
     RedriveCounts(crate::metadata::RedriveSummary),
-    Import(crate::import::ImportStatus),
+    Prefix(crate::idempotency_prefix::PrefixStatus),
     Deltas(crate::delta::DeltaBatch),
     ModuleRange(crate::blob::BlobRange),
     /// The read waits for the archive, which is answering. Its response follows under the same id.

@@ -89,17 +89,17 @@ pub fn check_request(
             check_delivery(context, state, session, delivery)
         }
         ShardRequest::Redrive(redrive) => check_redrive(context, state, session, redrive),
-        ShardRequest::FindImport(import) | ShardRequest::RecordImport { import, .. } => {
+        ShardRequest::FindPrefix(prefix) | ShardRequest::RecordPrefix { prefix, .. } => {
             Error::check_size(
                 "the key",
-                import.key.len(),
+                prefix.key.len(),
                 tailfold_protocol::limits::MAX_KEY_BYTES,
             )?;
-            session.authorize_workloads(map, Action::Append, import.app, &import.key)?;
-            check_shard(context, import.app, &import.key)?;
-            check_installation(context, state, import.app)?;
+            session.authorize_workloads(map, Action::Append, prefix.app, &prefix.key)?;
+            check_shard(context, prefix.app, &prefix.key)?;
+            check_installation(context, state, prefix.app)?;
             match request {
-                ShardRequest::RecordImport { .. } => check_disks(context),
+                ShardRequest::RecordPrefix { .. } => check_disks(context),
                 _ => Ok(()),
             }
         }

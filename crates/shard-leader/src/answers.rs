@@ -95,8 +95,8 @@ pub fn select_answer(
             }));
         }
         ShardRequest::ReportThrottles(_) => ShardResponse::Bytes(Default::default()),
-        ShardRequest::FindImport(import) | ShardRequest::RecordImport { import, .. } => {
-            ShardResponse::Import(state.get_import_status(import))
+        ShardRequest::FindPrefix(prefix) | ShardRequest::RecordPrefix { prefix, .. } => {
+            ShardResponse::Prefix(state.get_prefix_status(prefix))
         }
         ShardRequest::GetRedriveCounts { app, call_id } => {
             ShardResponse::RedriveCounts(state.get_redrive_counts(*app, *call_id))

@@ -199,8 +199,8 @@ impl ShardState {
                     let result = self.apply_redrive(&redrive, store, observer);
                     observer.handle_result(CommandResult::Redriven(result));
                 }
-                Command::RecordImport { import, file_hash, extension } => {
-                    self.record_import(&import, file_hash, extension)
+                Command::RecordPrefix { prefix, file_hash, extension } => {
+                    self.record_prefix(&prefix, file_hash, extension)
                 }
                 Command::SetSlowdown(period) => self.slowdown = Some(period),
                 Command::SetRetention { map_version, retention } => {

@@ -15,7 +15,7 @@ use tailfold_protocol::{
     cluster::Retention,
     deployment::Deployment,
     effect::TimerId,
-    import::ImportRef,
+    idempotency_prefix::PrefixRef,
     input_digest::InputDigest,
     kafka::{KafkaCommand, Part},
     origin::Redrive,
@@ -156,11 +156,11 @@ pub enum Command {
     /// The first command of an entry whose time is not confirmed. See `time_jumps`.
     MarkTimeUnconfirmed,
     /// The leader has checked the shard and the application.
-    RecordImport {
-        import: ImportRef,
+    RecordPrefix {
+        prefix: PrefixRef,
         file_hash: Option<u64>,
         #[serde(default, with = "tailfold_protocol::version::since_v5")]
-        extension: Option<tailfold_protocol::import::ImportExtension>,
+        extension: Option<tailfold_protocol::idempotency_prefix::PrefixExtension>,
     },
     /// The leader has read that every output below `end` was committed before `horizon_start`.
     ExpireOutputs {

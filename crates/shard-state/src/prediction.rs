@@ -119,7 +119,7 @@ impl SpeculativeInputs {
             | Command::BacklogStep { .. }
             | Command::Snapshot { .. }
             | Command::SetWorkloadLimit(_)
-            | Command::RecordImport { .. }
+            | Command::RecordPrefix { .. }
             | Command::ExpireOutputs { .. }
             | Command::PauseLoop { .. }
             | Command::PauseWrongState { .. }

@@ -90,16 +90,16 @@ impl Leader {
                 let response = ShardResponse::Kafka(Box::new(KafkaResponse::Heartbeats(all)));
                 requester.send_shard_result(context, Ok(response));
             }
-            ShardRequest::RecordImport { ref import, file_hash, extension } => {
+            ShardRequest::RecordPrefix { ref prefix, file_hash, extension } => {
                 let extension = extension.filter(|_| state.active_version >= FormatVersion::V5);
                 let command =
-                    Command::RecordImport { import: import.clone(), file_hash, extension };
+                    Command::RecordPrefix { prefix: prefix.clone(), file_hash, extension };
                 let read = self.reads.admit_read(PendingRead::new(requester, session, request))?;
                 self.proposals.push_command(command);
                 self.proposals.push_time_barrier(read);
             }
             // An idle shard's keys expire only with its next entry.
-            ShardRequest::FindImport(_) if context.consensus.find_exhausted_wal().is_none() => {
+            ShardRequest::FindPrefix(_) if context.consensus.find_exhausted_wal().is_none() => {
                 let read = self.reads.admit_read(PendingRead::new(requester, session, request))?;
                 self.proposals.push_time_barrier(read);
             }

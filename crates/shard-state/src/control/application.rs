@@ -9,7 +9,7 @@ use tailfold_protocol::{
     release::Releases,
 };
 
-use super::{imports::Imports, redrive_counts::RedriveCounts};
+use super::{prefix_usages::PrefixUsages, redrive_counts::RedriveCounts};
 use crate::state::ShardState;
 
 #[derive(Debug, Default, Serialize, Deserialize)]
@@ -27,7 +27,7 @@ pub struct ApplicationControl {
     #[serde(default, with = "tailfold_protocol::version::since_v4")]
     pub(super) redrive_counts: RedriveCounts,
     #[serde(default, with = "tailfold_protocol::version::since_v4")]
-    pub(super) imports: Imports,
+    pub(super) prefix_usages: PrefixUsages,
 }
 
 impl ApplicationControl {

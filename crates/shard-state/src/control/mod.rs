@@ -15,9 +15,9 @@
 mod application;
 mod boundaries;
 mod faults;
-mod imports;
 mod incidents;
 mod pauses;
+mod prefix_usages;
 mod redrive;
 mod redrive_counts;
 mod steps;

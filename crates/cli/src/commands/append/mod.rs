@@ -5,10 +5,10 @@
 
 pub(super) mod fields;
 mod held_batches;
-mod import;
 mod interrupt;
 mod key_range;
 mod prefix;
+mod prefix_usage;
 mod source;
 mod unrecorded_runs;
 mod wait;
@@ -37,7 +37,7 @@ const MAX_PENDING_BATCH_COUNT: usize = 8;
 #[derive(clap::Args)]
 #[command(after_help = r#"Examples:
   tailfold append ledger 4711 --data '{"type":"fee","payment_id":1,"amount":50}'
-  tailfold append ledger 4711 --file payments.jsonl --idempotency-prefix import-1
+  tailfold append ledger 4711 --file payments.jsonl --idempotency-prefix batch-1
   tailfold append ledger --file payments.jsonl --key-field merchant --idempotency-field event_id
 
 Without KEY and --key-field, each line names its workload and has `json`, `text` or base64 `data`:
@@ -94,7 +94,7 @@ struct Summary {
 
 pub async fn run_command(arguments: Arguments) -> anyhow::Result<()> {
     let output = arguments.printer.output;
-    // A concurrent run with another token's key prefix has its own import, and can shift the numbers.
+    // A concurrent run with another token's key prefix has its own prefix usage, and can shift the numbers.
     let has_prefix = arguments.idempotency_prefix.is_some();
     let client = arguments
         .cluster

@@ -2,7 +2,7 @@
 //!
 //! Records are numbered within their workload. Lookups of their keys show which ones earlier runs
 //! have saved. Those are never sent, because their keys can expire on the way. The others are sent
-//! only once the [`Import`] has them.
+//! only once the [`PrefixUsage`] has them.
 
 use std::{collections::HashMap, io::Write};
 
@@ -14,7 +14,7 @@ use tailfold_protocol::{
 };
 
 use super::{
-    import::{EXPIRY_MESSAGE, Import, ImportName},
+    prefix_usage::{EXPIRY_MESSAGE, PrefixName, PrefixUsage},
     unrecorded_runs::RecordSearch,
 };
 
@@ -71,7 +71,7 @@ pub(super) struct SkippedRecords {
 
 pub(super) struct PrefixKeys {
     client: Client,
-    name: ImportName,
+    name: PrefixName,
     is_pipe: bool,
     workloads: Vec<Workload>,
     workload_indexes: HashMap<String, usize>,
@@ -86,8 +86,8 @@ pub(super) struct PrefixKeys {
     /// The line number and the receipt of each saved record that the latest lookups have found.
     found_records: Vec<(u64, Receipt)>,
     /// Set by the first record that gets a key.
-    import: Option<Import>,
-    /// Whether a lookup has found an unused key, whose record `import` has not stored.
+    usage: Option<PrefixUsage>,
+    /// Whether a lookup has found an unused key, whose record `prefix usage` has not stored.
     has_new_record: bool,
     /// Whether a lookup has found a used key with the prefix.
     has_saved_record: bool,
@@ -98,7 +98,7 @@ pub(super) struct PrefixKeys {
 impl PrefixKeys {
     pub(super) fn new(
         client: Client,
-        name: ImportName,
+        name: PrefixName,
         is_pipe: bool,
         skips_saved_records: bool,
     ) -> Self {
@@ -115,7 +115,7 @@ impl PrefixKeys {
             skips_saved_records,
             skipped: SkippedRecords::default(),
             found_records: Vec::new(),
-            import: None,
+            usage: None,
             has_new_record: false,
             has_saved_record: false,
             unrepeated_workloads: None,
@@ -148,20 +148,20 @@ impl PrefixKeys {
                 .expect("a Vec accepts every write");
             idempotency_key = &self.idempotency_key;
         }
-        // An invalid record must not become part of the import, so that its line can be corrected.
+        // An invalid record must not become part of the prefix usage, so that its line can be corrected.
         let keyed_record = AppendRecord { idempotency_key, ..*record };
         keyed_record.check_limits()?;
         let (app, key, payload_hash) = (self.name.app, record.key, hash_payload(record.data));
-        if workload_index.is_some() && self.import.is_none() {
+        if workload_index.is_some() && self.usage.is_none() {
             let first_record = (key, payload_hash);
-            self.import =
-                Some(Import::fetch(&self.client, &self.name, first_record, self.is_pipe)?);
+            self.usage =
+                Some(PrefixUsage::fetch(&self.client, &self.name, first_record, self.is_pipe)?);
         }
         consume(&keyed_record)?;
-        if let Some(import) =
-            self.import.as_mut().filter(|_| workload_index.is_some() && !self.is_checked)
+        if let Some(usage) =
+            self.usage.as_mut().filter(|_| workload_index.is_some() && !self.is_checked)
         {
-            import.add_record(key, payload_hash);
+            usage.add_record(key, payload_hash);
         }
         if !self.is_checked || is_saved {
             self.queries.push(&KeyQuery { app, key, idempotency_key, payload_hash });
@@ -222,7 +222,7 @@ impl PrefixKeys {
         Ok(())
     }
 
-    /// Checks the queued records, and adds any new ones to the import. Returns an error message while
+    /// Checks the queued records, and adds any new ones to the prefix usage. Returns an error message while
     /// those must wait for the input to repeat the records of an earlier run. Blocks.
     pub(super) fn store_new_records(&mut self) -> anyhow::Result<Option<String>> {
         self.check_queued_records()?;
@@ -234,11 +234,11 @@ impl PrefixKeys {
                  unrelated input"
             )));
         }
-        let Some(import) = &mut self.import else { return Ok(None) };
+        let Some(usage) = &mut self.usage else { return Ok(None) };
         if !self.has_new_record {
-            import.confirm_saved_records();
-        } else if !import.store_records()? {
-            return Ok(Some(import.describe_difference()));
+            usage.confirm_saved_records();
+        } else if !usage.store_records()? {
+            return Ok(Some(usage.describe_difference()));
         }
         self.has_new_record = false;
         Ok(None)
@@ -248,8 +248,8 @@ impl PrefixKeys {
     /// more records than the input has so far. Blocks.
     fn find_unrepeated_workload(&mut self) -> Result<Option<&String>, Error> {
         let continues_run = self.has_saved_record && self.has_new_record;
-        let Some(import) = self.import.as_mut().filter(|_| continues_run) else { return Ok(None) };
-        let Some(key_prefix) = import.get_unrecorded_scope() else { return Ok(None) };
+        let Some(usage) = self.usage.as_mut().filter(|_| continues_run) else { return Ok(None) };
+        let Some(key_prefix) = usage.get_unrecorded_scope() else { return Ok(None) };
         let format_next_key = &|key: &str| {
             let workload = self.workload_indexes.get(key).map(|index| &self.workloads[*index]);
             let number = workload.map_or(0, |workload| workload.record_count) + 1;
@@ -260,7 +260,7 @@ impl PrefixKeys {
             Some(workloads) => block_on(search.update_result(workloads))?,
             None => {
                 self.unrepeated_workloads = Some(block_on(search.search_application(key_prefix))?);
-                import.require_expiry_check();
+                usage.require_expiry_check();
             }
         }
         Ok(self.unrepeated_workloads.as_ref().and_then(|workloads| workloads.last()))

@@ -10,9 +10,9 @@ use super::{
     Arguments,
     fields::{check_key_whitespace, select_fields},
     held_batches::HeldBatches,
-    import::ImportName,
     key_range::KeyRange,
     prefix::{PrefixKeys, SkippedRecords},
+    prefix_usage::PrefixName,
     wait::check_permission,
 };
 use crate::{
@@ -82,7 +82,7 @@ impl RecordSource {
             None => RecordReader::open(arguments.file.as_deref(), arguments.format)?,
         };
         let prefix_keys = arguments.idempotency_prefix.clone().map(|prefix| {
-            let name = ImportName { app, prefix, has_workload: arguments.key.is_some() };
+            let name = PrefixName { app, prefix, has_workload: arguments.key.is_some() };
             let is_pipe = reader.get_size_bytes().is_none();
             PrefixKeys::new(client.clone(), name, is_pipe, arguments.wait.is_none())
         });

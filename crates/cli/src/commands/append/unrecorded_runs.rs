@@ -1,4 +1,4 @@
-//! Finds the records that an earlier run saved without storing its import, as release 0.4 did for a pipe.
+//! Finds the records that an earlier run saved without storing its prefix usage, as release 0.4 did for a pipe.
 //!
 //! If the input lacks one of them, a record that looks new can be that one under another workload key.
 

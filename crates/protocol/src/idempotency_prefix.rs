@@ -5,20 +5,20 @@ use serde::{Deserialize, Serialize};
 use crate::AppId;
 
 /// For each application in each shard. Every checkpoint holds them.
-pub const MAX_IMPORT_COUNT: usize = 32_768;
+pub const MAX_PREFIX_COUNT: usize = 32_768;
 
-/// Names an import: one sequence of records, which runs can repeat and extend.
+/// Names a prefix usage: one sequence of records, which runs can repeat and extend.
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct ImportRef {
+pub struct PrefixRef {
     pub app: AppId,
-    /// A workload key, or a prefix of one, to which the caller may append. Its shard remembers the import.
+    /// A workload key, or a prefix of one, to which the caller may append. Its shard remembers the prefix usage.
     pub key: String,
     pub id: u64,
 }
 
-/// The default describes an import that the shard does not know.
+/// The default describes a prefix usage that the shard does not know.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct ImportStatus {
+pub struct PrefixStatus {
     /// Whether the first run began before the lifetime of idempotency keys.
     pub is_expired: bool,
     /// The hash of the records that runs may have sent. Release 0.4 recorded none for a pipe.
@@ -28,10 +28,10 @@ pub struct ImportStatus {
     pub record_count: Option<u64>,
 }
 
-/// Makes the update of an import conditional.
+/// Makes the update of a prefix usage conditional.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
-pub struct ImportExtension {
-    /// The update has no effect unless the import has this `file_hash`.
+pub struct PrefixExtension {
+    /// The update has no effect unless the prefix usage has this `file_hash`.
     pub expected_hash: Option<u64>,
     pub record_count: u64,
 }

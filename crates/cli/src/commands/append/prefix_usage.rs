@@ -8,7 +8,7 @@ use tailfold_client::{Client, block_on};
 use tailfold_protocol::{
     AppId, Error,
     codec::encode_value,
-    import::{ImportExtension, ImportRef, ImportStatus, MAX_IMPORT_COUNT},
+    idempotency_prefix::{MAX_PREFIX_COUNT, PrefixExtension, PrefixRef, PrefixStatus},
     limits::MAX_KEY_BYTES,
     records::hash_payload,
 };
@@ -28,11 +28,11 @@ enum Agreement {
     Different { record_count: u64 },
 }
 
-pub(super) struct Import {
+pub(super) struct PrefixUsage {
     client: Client,
-    reference: ImportRef,
-    /// Release 0.4 named an import by the hash of its first record.
-    reference_v4: ImportRef,
+    reference: PrefixRef,
+    /// Release 0.4 named a prefix usage by the hash of its first record.
+    reference_v4: PrefixRef,
     /// The token's key prefix, if a line names its workload and no earlier run has stored its records.
     unrecorded_scope: Option<String>,
     prefix: String,
@@ -52,39 +52,39 @@ fn extend_hash(hash: u64, prefix: &str, key: &str, payload_hash: u64) -> u64 {
     hash_payload(&encode_value(&(hash, prefix, key, payload_hash)))
 }
 
-/// What identifies an import apart from its records.
-pub(super) struct ImportName {
+/// What identifies a prefix usage apart from its records.
+pub(super) struct PrefixName {
     pub app: AppId,
     pub prefix: String,
-    /// Whether the command line names the workload, which then has an import of its own.
+    /// Whether the command line names the workload, which then has a prefix usage of its own.
     pub has_workload: bool,
 }
 
-impl ImportName {
+impl PrefixName {
     /// `scope` is the workload's key, or the token's key prefix.
-    fn build_reference(&self, scope: &str) -> ImportRef {
+    fn build_reference(&self, scope: &str) -> PrefixRef {
         let &Self { app, ref prefix, has_workload } = self;
         let id = hash_payload(&encode_value(&(prefix, scope, has_workload)));
-        // The suffix spreads the imports of one scope over the shards, each of which has a limit.
+        // The suffix spreads the prefix usages of one scope over the shards, each of which has a limit.
         let mut key_in_scope = if has_workload { scope.into() } else { format!("{scope}#{id:x}") };
         key_in_scope.truncate(MAX_KEY_BYTES.max(scope.len()));
-        ImportRef { app, key: key_in_scope, id }
+        PrefixRef { app, key: key_in_scope, id }
     }
 }
 
-impl Import {
-    /// Reads the import whose first record has `key` and `payload_hash`, and does not add that. Blocks.
+impl PrefixUsage {
+    /// Reads the prefix usage whose first record has `key` and `payload_hash`, and does not add that. Blocks.
     pub fn fetch(
         client: &Client,
-        name @ &ImportName { app, ref prefix, has_workload }: &ImportName,
+        name @ &PrefixName { app, ref prefix, has_workload }: &PrefixName,
         (key, payload_hash): (&str, u64),
         is_pipe: bool,
     ) -> Result<Self, Error> {
-        // The shortest permitted prefix of `key` is that of the token, so tenants share no import.
+        // The shortest permitted prefix of `key` is that of the token, so tenants share no prefix usage.
         let mut scope_bytes = if has_workload { key.len() } else { 0 };
         let (reference, status) = loop {
             let reference = name.build_reference(&key[..scope_bytes]);
-            match block_on(client.find_import(&reference)) {
+            match block_on(client.find_prefix(&reference)) {
                 Err(Error::PermissionDenied(_)) if scope_bytes < key.len() => {
                     scope_bytes = key.ceil_char_boundary(scope_bytes + 1);
                 }
@@ -92,12 +92,12 @@ impl Import {
             }
         };
         let id = extend_hash(0, prefix, key, payload_hash);
-        let reference_v4 = ImportRef { app, key: key.into(), id };
+        let reference_v4 = PrefixRef { app, key: key.into(), id };
         let earlier = match status.file_hash {
             Some(_) => status,
-            None => block_on(client.find_import(&reference_v4))?,
+            None => block_on(client.find_prefix(&reference_v4))?,
         };
-        let mut import = Self {
+        let mut usage = Self {
             client: client.clone(),
             reference,
             reference_v4,
@@ -111,11 +111,11 @@ impl Import {
             unstored_hashes: is_pipe.then(Vec::new),
             needs_expiry_check: earlier.is_expired,
         };
-        import.expect_records(earlier);
-        Ok(import)
+        usage.expect_records(earlier);
+        Ok(usage)
     }
 
-    fn expect_records(&mut self, status: ImportStatus) {
+    fn expect_records(&mut self, status: PrefixStatus) {
         let Some(hash) = status.file_hash else { return };
         self.needs_expiry_check = true;
         if !self.unstored_hashes.as_ref().is_some_and(|hashes| hashes.contains(&hash)) {
@@ -165,7 +165,7 @@ impl Import {
             if self.needs_expiry_check {
                 for reference in [&self.reference, &self.reference_v4] {
                     ensure!(
-                        !block_on(self.client.find_import(reference))?.is_expired,
+                        !block_on(self.client.find_prefix(reference))?.is_expired,
                         EXPIRY_MESSAGE
                     );
                 }
@@ -180,15 +180,15 @@ impl Import {
                 self.unstored_hashes.iter_mut().for_each(Vec::clear);
                 return Ok(true);
             }
-            let extension = ImportExtension {
+            let extension = PrefixExtension {
                 expected_hash: self.stored_hash,
                 record_count: self.record_count,
             };
             let status =
-                block_on(self.client.extend_import(&self.reference, self.hash, extension))?;
+                block_on(self.client.extend_prefix(&self.reference, self.hash, extension))?;
             ensure!(
                 status.file_hash.is_some(),
-                "the application has started {MAX_IMPORT_COUNT} imports in one shard within the audit horizon, which \
+                "the application has used {MAX_PREFIX_COUNT} idempotency prefixes in one shard within the audit horizon, which \
                  is the limit; pass --idempotency-field or --idempotency-key instead of --idempotency-prefix"
             );
             (self.stored_hash, self.needs_expiry_check) = (status.file_hash, false);
@@ -220,17 +220,17 @@ mod tests {
     use super::*;
 
     #[test]
-    fn imports_without_a_workload_are_spread_over_the_shards_within_their_scope() {
+    fn prefix_usages_without_a_workload_are_spread_over_the_shards_within_their_scope() {
         for scope in ["", "tenant/", &"a".repeat(MAX_KEY_BYTES - 8)] {
-            let mut import_counts = [0; 8];
+            let mut usage_counts = [0; 8];
             for index in 0..800 {
-                let prefix = format!("import-{index}");
-                let name = ImportName { app: AppId::default(), prefix, has_workload: false };
-                let ImportRef { app, key, .. } = name.build_reference(scope);
+                let prefix = format!("batch-{index}");
+                let name = PrefixName { app: AppId::default(), prefix, has_workload: false };
+                let PrefixRef { app, key, .. } = name.build_reference(scope);
                 assert!(key.starts_with(scope) && key.len() <= MAX_KEY_BYTES, "{key}");
-                import_counts[locate_shard(8, app, &key).0 as usize] += 1;
+                usage_counts[locate_shard(8, app, &key).0 as usize] += 1;
             }
-            assert!(import_counts.iter().all(|count| *count > 50), "{import_counts:?}");
+            assert!(usage_counts.iter().all(|count| *count > 50), "{usage_counts:?}");
         }
     }
 }
