@@ -22,7 +22,8 @@ pub enum ValidationError {
     Invalid(String),
     #[error(
         "forbidden import `{module}.{name}`: a module may import only the functions \
-         `read`, `emit`, `set_timer`, `cancel_timer`, `send`, `read_key` and `read_sender` of \
+         `read`, `emit`, `set_timer`, `cancel_timer`, `send`, `read_key`, `read_sender`, `lookup`, \
+         `open_raw_table`, `read_raw_table` and `load_raw_u8`, `_u32` and `_u64` of \
          `tailfold`; build for wasm32-unknown-unknown, without WASI"
     )]
     ForbiddenImport { module: String, name: String },
@@ -40,6 +41,8 @@ pub enum ValidationError {
          `tailfold status` names"
     )]
     EffectsUnavailable,
+    #[error("tables need format version 5; upgrade the nodes that `tailfold status` names")]
+    TablesUnavailable,
     #[error(
         "every export starts with a call of function {0}, and the module has no function names to \
          show whether those are its constructors; link with `--export=__wasm_call_ctors`, or keep \

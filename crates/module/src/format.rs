@@ -8,7 +8,8 @@
 //!
 //! - Functions: the [`HostFunction`]s, a stub for each guest import, the guest's functions, and
 //!   the dispatcher.
-//! - Memories: the guest's, then the undo arena, which validated guest code cannot name.
+//! - Memories: the guest's, then the undo arena, and with table imports the open raw table. Validated
+//!   guest code can name only the first.
 //! - Globals: the guest's, the [`Counter`]s, then a saved copy of each mutable guest global.
 //!   With stack erasure, the lowest stack pointer follows.
 
@@ -16,11 +17,13 @@ use wasm_encoder::{
     ValType::{self, I32, I64},
     reencode::{self, Reencode},
 };
+use wasmparser::{MemArg, Operator};
 
 pub const HOST_MODULE: &str = "tailfold.v1";
 /// `(entry, length, offset, timestamp_us, gas, stack, undo_cursor) -> (gas, undo_cursor)`
 pub const DISPATCH_EXPORT: &str = "dispatch";
 pub const MEMORY_EXPORT: &str = "memory";
+pub const TABLE_MEMORY_EXPORT: &str = "raw_table";
 /// Each mutable guest global is exported under this prefix, in index order.
 pub const GLOBAL_EXPORT_PREFIX: &str = "global.";
 
@@ -29,6 +32,7 @@ pub(crate) const ERASE_STACK_EXPORT: &str = "tailfold_erase_stack";
 /// The global that LLVM uses as the shadow stack pointer.
 pub(crate) const STACK_POINTER_INDEX: u32 = 0;
 pub(crate) const UNDO_MEMORY_INDEX: u32 = 1;
+pub(crate) const TABLE_MEMORY_INDEX: u32 = 2;
 
 /// What the dispatcher runs.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -62,7 +66,8 @@ impl Entry {
 }
 
 /// The imports of an instrumented module, in index order. A module that uses neither timers,
-/// messages nor its key imports only the first [`HostFunction::BASIC_COUNT`].
+/// messages, tables nor its key imports only the first [`HostFunction::BASIC_COUNT`], and any other
+/// without tables the first [`HostFunction::EFFECT_COUNT`].
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum HostFunction {
     /// `(pointer, undo_cursor) -> undo_cursor`
@@ -83,11 +88,22 @@ pub enum HostFunction {
     ReadSender,
     /// `() -> timer_id`, for the dispatcher.
     GetTimerId,
+    /// The guest's parameters and `undo_cursor` `-> (length, undo_cursor)`
+    Lookup,
+    /// `(name_pointer, name_length) -> size_bytes`
+    OpenRawTable,
+    /// `(offset, pointer, length, undo_cursor) -> undo_cursor`
+    ReadRawTable,
+    /// Only a guest imports this and the next two. Each call becomes a load from the open raw table.
+    LoadRawU8,
+    LoadRawU32,
+    LoadRawU64,
 }
 
 impl HostFunction {
     pub const BASIC_COUNT: usize = 4;
-    pub(crate) const ALL: [Self; 10] = [
+    pub const EFFECT_COUNT: usize = 10;
+    pub(crate) const ALL: [Self; 13] = [
         Self::Read,
         Self::Emit,
         Self::SaveRange,
@@ -98,6 +114,9 @@ impl HostFunction {
         Self::ReadKey,
         Self::ReadSender,
         Self::GetTimerId,
+        Self::Lookup,
+        Self::OpenRawTable,
+        Self::ReadRawTable,
     ];
 
     pub fn get_name(self) -> &'static str {
@@ -112,7 +131,25 @@ impl HostFunction {
             "read_key",
             "read_sender",
             "get_timer_id",
+            "lookup",
+            "open_raw_table",
+            "read_raw_table",
+            "load_raw_u8",
+            "load_raw_u32",
+            "load_raw_u64",
         ][self as usize]
+    }
+
+    /// Returns the instruction that replaces a call of this import, if there is one.
+    pub(crate) fn find_table_load(self) -> Option<Operator<'static>> {
+        let create_memarg =
+            |max_align| MemArg { align: 0, max_align, offset: 0, memory: TABLE_MEMORY_INDEX };
+        match self {
+            Self::LoadRawU8 => Some(Operator::I32Load8U { memarg: create_memarg(0) }),
+            Self::LoadRawU32 => Some(Operator::I32Load { memarg: create_memarg(2) }),
+            Self::LoadRawU64 => Some(Operator::I64Load { memarg: create_memarg(3) }),
+            _ => None,
+        }
     }
 
     pub(crate) fn get_signature(self) -> (&'static [ValType], &'static [ValType]) {
@@ -126,6 +163,11 @@ impl HostFunction {
             Self::Send => (&[I32; 6], &[]),
             Self::ReadKey | Self::ReadSender => (&[I32, I32], &[I32, I32]),
             Self::GetTimerId => (&[], &[I64]),
+            Self::Lookup => (&[I32; 7], &[I32, I32]),
+            Self::OpenRawTable => (&[I32, I32], &[I32]),
+            Self::ReadRawTable => (&[I32; 4], &[I32]),
+            Self::LoadRawU8 | Self::LoadRawU32 => (&[I32], &[I32]),
+            Self::LoadRawU64 => (&[I32], &[I64]),
         }
     }
 }
@@ -161,6 +203,10 @@ pub(crate) struct IndexMap {
 }
 
 impl IndexMap {
+    pub(crate) fn has_table_imports(self) -> bool {
+        self.host_function_count as usize > HostFunction::EFFECT_COUNT
+    }
+
     pub(crate) fn map_function(self, guest_index: u32) -> u32 {
         guest_index + self.host_function_count
     }

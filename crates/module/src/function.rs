@@ -206,6 +206,7 @@ impl FunctionWriter {
 pub fn instrument_function(
     validator: FuncToValidate<ValidatorResources>,
     body: &FunctionBody<'_>,
+    imports: &[(HostFunction, u32)],
     mut map: IndexMap,
 ) -> Result<(Function, Vec<BranchHint>), ValidationError> {
     let mut validator = validator.into_validator(Default::default());
@@ -217,7 +218,11 @@ pub fn instrument_function(
         check_operator(&operator)?;
         validator.op(offset, &operator)?;
         max_operand_count = max_operand_count.max(validator.operand_stack_height());
-        operators.push(operator);
+        let import = match operator {
+            Operator::Call { function_index } => imports.get(function_index as usize),
+            _ => None,
+        };
+        operators.push(import.and_then(|(import, _)| import.find_table_load()).unwrap_or(operator));
     }
     let mut locals = Vec::new();
     for declaration in body.get_locals_reader()? {

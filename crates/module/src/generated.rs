@@ -1,6 +1,6 @@
 //! The functions that the instrumenter adds, and the gas code that all functions share.
 
-use wasm_encoder::{BlockType, Function, InstructionSink};
+use wasm_encoder::{BlockType, Function, InstructionSink, reencode::Reencode};
 
 use crate::{
     format::{Counter, Entry, HostFunction, IndexMap, STACK_POINTER_INDEX},
@@ -11,6 +11,10 @@ use crate::{
 const BULK_GAS_SHIFT: i64 = 3;
 /// A call for a timer, a message or a key costs as much as a bulk write of this size.
 const EFFECT_CALL_BYTES: i32 = 4096;
+/// So does a lookup, besides its key and its value, and the opening of a raw table.
+const TABLE_CALL_BYTES: i32 = 8192;
+/// So does a copy from a raw table, besides its bytes.
+const RAW_READ_BYTES: i32 = 400;
 
 /// Traps if the condition on the stack is true.
 pub fn emit_trap_if(sink: &mut InstructionSink<'_>) {
@@ -62,7 +66,7 @@ fn emit_stack_erasure(sink: &mut InstructionSink<'_>, map: IndexMap, start: u32,
 }
 
 /// Builds the function that replaces a guest's import.
-pub fn build_import_stub(import: HostFunction, map: IndexMap) -> Function {
+pub fn build_import_stub(import: HostFunction, mut map: IndexMap) -> Function {
     let mut function = Function::new([]);
     let sink = &mut function.instructions();
     if import == HostFunction::Read {
@@ -76,11 +80,46 @@ pub fn build_import_stub(import: HostFunction, map: IndexMap) -> Function {
             sink.local_get(1);
         });
         sink.local_get(0).local_get(1).call(import as u32);
+    } else if let Some(load) = import.find_table_load() {
+        sink.local_get(0);
+        function.instruction(&map.instruction(load).expect("a load has no index to map"));
+    } else if import as usize >= HostFunction::EFFECT_COUNT {
+        emit_table_call(sink, import, map);
     } else {
         emit_effect_call(sink, import, map);
     }
-    sink.end();
+    function.instructions().end();
     function
+}
+
+fn emit_table_call(sink: &mut InstructionSink<'_>, import: HostFunction, map: IndexMap) {
+    let (fixed_bytes, length_parameter) = match import {
+        HostFunction::Lookup => (TABLE_CALL_BYTES, Some(3)),
+        HostFunction::ReadRawTable => (RAW_READ_BYTES, Some(2)),
+        _ => (TABLE_CALL_BYTES, None),
+    };
+    emit_bulk_charge(sink, map, |sink| {
+        sink.i32_const(fixed_bytes);
+    });
+    let Some(length_parameter) = length_parameter else {
+        sink.local_get(0).local_get(1).call(import as u32);
+        return;
+    };
+    emit_bulk_charge(sink, map, |sink| {
+        sink.local_get(length_parameter);
+    });
+    for parameter in 0..import.get_signature().0.len() as u32 - 1 {
+        sink.local_get(parameter);
+    }
+    let cursor = map.get_counter(Counter::UndoCursor);
+    sink.global_get(cursor).call(import as u32).global_set(cursor);
+    if import == HostFunction::Lookup {
+        // The result stays on the stack. It is the value's length, or -1.
+        sink.local_tee(0);
+        emit_bulk_charge(sink, map, |sink| {
+            sink.local_get(0).i32_const(1).i32_add();
+        });
+    }
 }
 
 fn emit_effect_call(sink: &mut InstructionSink<'_>, import: HostFunction, map: IndexMap) {

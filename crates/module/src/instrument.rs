@@ -15,7 +15,7 @@ use crate::{
     constructors::move_constructors_to_start,
     format::{
         Counter, DISPATCH_EXPORT, ERASE_STACK_EXPORT, GLOBAL_EXPORT_PREFIX, HOST_MODULE, IndexMap,
-        MEMORY_EXPORT,
+        MEMORY_EXPORT, TABLE_MEMORY_EXPORT, TABLE_MEMORY_INDEX,
     },
     function, generated, undo,
     validate::{GuestModule, validate_module},
@@ -134,7 +134,8 @@ pub(crate) fn inject_counters(
     let mut branch_hints = BranchHints::new();
     for (validator, body) in std::mem::take(&mut guest.functions) {
         let function_index = map.map_function(validator.index);
-        let (function, hints) = function::instrument_function(validator, &body, map)?;
+        let (function, hints) =
+            function::instrument_function(validator, &body, &guest.imports, map)?;
         code.function(&function);
         branch_hints.function_hints(function_index, hints);
     }
@@ -150,13 +151,17 @@ pub(crate) fn inject_counters(
         imports.import(HOST_MODULE, host_function.get_name(), function_type);
     }
     // A page size of one byte distinguishes the arena from every guest memory.
-    sections.memories.memory(MemoryType {
+    let arena = MemoryType {
         minimum: undo::ARENA_BYTES as u64,
         maximum: Some(undo::ARENA_BYTES as u64),
         memory64: false,
         shared: false,
         page_size_log2: Some(0),
-    });
+    };
+    sections.memories.memory(arena);
+    if map.has_table_imports() {
+        sections.memories.memory(MemoryType { minimum: 0, maximum: None, ..arena });
+    }
     for counter in Counter::ALL {
         sections.add_global(if matches!(counter, Counter::Gas) { I64 } else { I32 });
     }
@@ -190,6 +195,9 @@ fn build_exports(guest: &GuestModule<'_>, map: IndexMap, dispatcher_index: u32) 
     let mut exports = ExportSection::new();
     exports.export(DISPATCH_EXPORT, ExportKind::Func, dispatcher_index);
     exports.export(MEMORY_EXPORT, ExportKind::Memory, 0);
+    if map.has_table_imports() {
+        exports.export(TABLE_MEMORY_EXPORT, ExportKind::Memory, TABLE_MEMORY_INDEX);
+    }
     for &(entry, guest_index) in &guest.entries {
         exports.export(entry.get_name(), ExportKind::Func, map.map_function(guest_index));
     }

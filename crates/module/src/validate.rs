@@ -38,16 +38,23 @@ const MAX_MUTABLE_GLOBALS: usize = 1024;
 type Signature = (&'static [ValType], &'static str);
 const NO_PARAMETERS: Signature = (&[], "(func)");
 const ONE_PARAMETER: Signature = (&[I32], "(func (param i32))");
-const TEXT_READER: Signature = (&[I32], "(func (param i32) (result i32))");
+const ONE_PARAMETER_AND_RESULT: Signature = (&[I32], "(func (param i32) (result i32))");
+const LOOKUP: Signature = (&[I32; 6], "(func (param i32 i32 i32 i32 i32 i32) (result i32))");
 /// What a guest can import, with each function's results.
-pub(crate) const IMPORT_SIGNATURES: [(HostFunction, Signature, &[ValType]); 7] = [
+pub(crate) const IMPORT_SIGNATURES: [(HostFunction, Signature, &[ValType]); 13] = [
     (HostFunction::Read, ONE_PARAMETER, &[]),
     (HostFunction::Emit, (&[I32, I32], "(func (param i32 i32))"), &[]),
     (HostFunction::SetTimer, (&[I64, I64], "(func (param i64 i64))"), &[]),
     (HostFunction::CancelTimer, (&[I64], "(func (param i64))"), &[]),
     (HostFunction::Send, (&[I32; 6], "(func (param i32 i32 i32 i32 i32 i32))"), &[]),
-    (HostFunction::ReadKey, TEXT_READER, &[I32]),
-    (HostFunction::ReadSender, TEXT_READER, &[I32]),
+    (HostFunction::ReadKey, ONE_PARAMETER_AND_RESULT, &[I32]),
+    (HostFunction::ReadSender, ONE_PARAMETER_AND_RESULT, &[I32]),
+    (HostFunction::Lookup, LOOKUP, &[I32]),
+    (HostFunction::OpenRawTable, (&[I32, I32], "(func (param i32 i32) (result i32))"), &[I32]),
+    (HostFunction::ReadRawTable, (&[I32; 3], "(func (param i32 i32 i32))"), &[]),
+    (HostFunction::LoadRawU8, ONE_PARAMETER_AND_RESULT, &[I32]),
+    (HostFunction::LoadRawU32, ONE_PARAMETER_AND_RESULT, &[I32]),
+    (HostFunction::LoadRawU64, (&[I32], "(func (param i32) (result i64))"), &[I64]),
 ];
 const EXPORT_SIGNATURES: [(Entry, Signature); 6] = [
     (Entry::HandleTimer, (&[I64; 3], "(func (param i64 i64 i64))")),
@@ -172,10 +179,12 @@ impl<'a> GuestModule<'a> {
 
     /// Returns the imports of the instrumented module.
     pub fn list_host_functions(&self) -> &'static [HostFunction] {
-        let basic = &HostFunction::ALL[..HostFunction::BASIC_COUNT];
-        let is_basic = self.imports.iter().all(|(import, _)| basic.contains(import))
-            && self.find_entry(Entry::HandleTimer).is_none();
-        if is_basic { basic } else { &HostFunction::ALL }
+        let timer_import = self.find_entry(Entry::HandleTimer).map(|_| HostFunction::GetTimerId);
+        let imports = self.imports.iter().map(|(import, _)| *import).chain(timer_import);
+        let last_index = imports.map(|import| import as usize).max().unwrap_or(0);
+        let mut counts = [HostFunction::BASIC_COUNT, HostFunction::EFFECT_COUNT].into_iter();
+        &HostFunction::ALL
+            [..counts.find(|count| last_index < *count).unwrap_or(HostFunction::ALL.len())]
     }
 
     fn add_export(&mut self, export: wasmparser::Export<'a>) -> Result<(), ValidationError> {

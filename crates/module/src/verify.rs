@@ -9,7 +9,7 @@ use std::convert::Infallible;
 use tailfold_protocol::{deployment::GuestLimits, version::FormatVersion};
 use wasm_encoder::{
     CodeSection, DataCountSection, EntityType, ExportKind, ExportSection, Function, ImportSection,
-    Module, StartSection,
+    Instruction, Module, StartSection,
     reencode::{self, Reencode},
 };
 use wasmparser::{
@@ -63,9 +63,11 @@ fn count_imports(module: &[u8]) -> u32 {
 
 /// Refuses an instrumented `module` that needs host functions which the sandbox of `limits` lacks.
 pub fn check_sandbox_version(module: &[u8], limits: &GuestLimits) -> Result<(), ValidationError> {
-    if limits.sandbox_version == FormatVersion::V1
-        && count_imports(module) as usize == HostFunction::ALL.len()
-    {
+    let import_count = count_imports(module) as usize;
+    if limits.sandbox_version < FormatVersion::V5 && import_count > HostFunction::EFFECT_COUNT {
+        return Err(ValidationError::TablesUnavailable);
+    }
+    if limits.sandbox_version == FormatVersion::V1 && import_count == HostFunction::EFFECT_COUNT {
         return Err(ValidationError::EffectsUnavailable);
     }
     Ok(())
@@ -135,7 +137,8 @@ impl<'a> GuestParts<'a> {
                 map.parse_table_section(&mut sections.tables, reader)?
             }
             Payload::MemorySection(reader) => {
-                for memory in list_guest_items(reader, 1)? {
+                let has_tables = map.host_function_count as usize > HostFunction::EFFECT_COUNT;
+                for memory in list_guest_items(reader, 1 + usize::from(has_tables))? {
                     self.initial_memory_bytes = memory.initial * WASM_PAGE_BYTES as u64;
                     sections.memories.memory(map.memory_type(memory)?);
                 }
@@ -194,12 +197,23 @@ impl<'a> GuestParts<'a> {
             self.indices.parse_global(&mut sections.globals, global)?;
         }
         let (mut imports, mut code) = (ImportSection::new(), CodeSection::new());
+        let mut table_loads = Vec::new();
         for (&type_index, body) in self.type_indices.iter().zip(&self.bodies) {
             if let Some(import) = identify_import_stub(body)? {
+                if let Some(load) = import.find_table_load()
+                    && table_loads.iter().all(|(known, _)| *known != load)
+                {
+                    table_loads.push((load, imports.len()));
+                }
                 imports.import("tailfold", import.get_name(), EntityType::Function(type_index));
             } else {
                 sections.functions.function(type_index);
-                code.function(&remove_injected_code(body, global_count, self.indices)?);
+                code.function(&remove_injected_code(
+                    body,
+                    global_count,
+                    &table_loads,
+                    self.indices,
+                )?);
             }
         }
         let mut module = Module::new();
@@ -223,15 +237,19 @@ fn identify_import_stub(body: &FunctionBody<'_>) -> Result<Option<HostFunction>,
     }
     let operators = list_guest_items(body.get_operators_reader()?, 0)?;
     let mut imports = IMPORT_SIGNATURES.iter().map(|(import, ..)| *import);
-    let called = imports
-        .find(|import| operators.contains(&Operator::Call { function_index: *import as u32 }));
+    let called = imports.find(|import| {
+        let call = Operator::Call { function_index: *import as u32 };
+        operators.contains(&import.find_table_load().unwrap_or(call))
+    });
     called.map(Some).ok_or(NotInstrumented)
 }
 
-/// Each injected sequence starts with an access to an injected global or local.
+/// Each injected sequence starts with an access to an injected global or local. `table_loads` has each
+/// instruction that replaced a call, and the index of the called import.
 fn remove_injected_code(
     body: &FunctionBody<'_>,
     global_count: u32,
+    table_loads: &[(Operator<'_>, u32)],
     mut indices: GuestIndices,
 ) -> Result<Function, ValidationError> {
     let mut locals = Vec::new();
@@ -263,7 +281,10 @@ fn remove_injected_code(
             }
             _ => {}
         }
-        function.instruction(&indices.instruction(operator)?);
+        match table_loads.iter().find(|(load, _)| *load == operator) {
+            Some(&(_, import_index)) => function.instruction(&Instruction::Call(import_index)),
+            None => function.instruction(&indices.instruction(operator)?),
+        };
     }
     Ok(function)
 }

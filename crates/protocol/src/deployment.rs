@@ -173,7 +173,12 @@ impl Deployment {
     }
 
     pub fn get_fault_action(&self, kind: FaultKind) -> FaultAction {
-        self.fault_policy.map_or(FaultAction::Reject, |policy| policy.get_action(kind))
+        // In an earlier sandbox, the text of an unknown table is a guest's own reason.
+        let policy = match kind {
+            FaultKind::Table => kind.exists_in(self.limits.sandbox_version).then(Default::default),
+            _ => self.fault_policy,
+        };
+        policy.map_or(FaultAction::Reject, |policy| policy.get_action(kind))
     }
 }
 

@@ -17,6 +17,9 @@ const MESSAGE_REJECTION_PREFIX: &str = "the receiver rejected the message from "
 /// From sandbox version 3, starts the reason of a timer whose handler returned an error.
 pub const TIMER_REJECTION_PREFIX: &str = "the timer's handler failed: ";
 
+/// From sandbox version 5, starts the reason of an input that reads a table which does not exist.
+pub const UNKNOWN_TABLE_PREFIX: &str = "unknown table: name=";
+
 const LIMIT_PREFIXES: [&str; 5] = [
     "gas limit exceeded: limit=",
     "stack limit exceeded: limit=",
@@ -49,6 +52,8 @@ pub enum FaultKind {
     Timer,
     /// Only in listings: stands for the open faults whose records expired before format version 4.
     Expired,
+    /// The guest read a table that does not exist. It always pauses, so it is never an output.
+    Table,
 }
 
 impl FaultKind {
@@ -69,7 +74,10 @@ impl FaultKind {
     }
 
     pub fn exists_in(self, version: FormatVersion) -> bool {
-        self <= Self::Skip || version >= FormatVersion::V3
+        match self {
+            Self::Table => version >= FormatVersion::V5,
+            _ => self <= Self::Skip || version >= FormatVersion::V3,
+        }
     }
 
     /// Returns `None` for a guest's deliberate rejection.
@@ -85,6 +93,8 @@ impl FaultKind {
             Some(Self::Message)
         } else if reason.starts_with(TIMER_REJECTION_PREFIX) {
             Some(Self::Timer)
+        } else if reason.starts_with(UNKNOWN_TABLE_PREFIX) {
+            Some(Self::Table)
         } else {
             reason.starts_with(SKIP_REASON).then_some(Self::Skip)
         }
@@ -100,6 +110,7 @@ impl FaultKind {
             Self::Redrive => "redrive",
             Self::Timer => "timer",
             Self::Expired => "expired",
+            Self::Table => "table",
         }
     }
 }
@@ -143,6 +154,7 @@ impl FaultPolicy {
         match kind {
             FaultKind::Limit => self.on_limit.unwrap_or(FaultAction::Pause),
             FaultKind::Trap | FaultKind::Panic => self.on_trap.unwrap_or(FaultAction::Reject),
+            FaultKind::Table => FaultAction::Pause,
             FaultKind::Skip
             | FaultKind::Message
             | FaultKind::Redrive

@@ -12,7 +12,7 @@ use tailfold_module::format::{HOST_MODULE, HostFunction};
 use tailfold_module::undo::ARENA_BYTES;
 use tailfold_protocol::{
     effect::InputCause,
-    fault::{FaultKind, TIMER_REJECTION_PREFIX, format_message_prefix},
+    fault::{FaultKind, TIMER_REJECTION_PREFIX, UNKNOWN_TABLE_PREFIX, format_message_prefix},
     version::FormatVersion,
 };
 use wasmtime::{Caller, Engine, Linker, ResourceLimiter, Trap};
@@ -22,6 +22,8 @@ use crate::{
     effects::{self, EffectContext},
     memory::MemoryBinding,
     monitor::check_monitor,
+    table_window::TableWindow,
+    tables::{self, MissingTableData, TableContext},
     undo::UndoLog,
 };
 
@@ -87,6 +89,11 @@ pub enum Fault {
     Trap(&'static str),
     #[error("{0}")]
     Abort(String),
+    #[error("{UNKNOWN_TABLE_PREFIX}\"{0}\"")]
+    UnknownTable(String),
+    /// Depends on the node, so it ends the call and never becomes a rejection.
+    #[error(transparent)]
+    TableUnavailable(Box<MissingTableData>),
 }
 
 impl Fault {
@@ -142,6 +149,7 @@ pub struct CallContext {
     /// The undo cursor when the call ended.
     pub undo_cursor: u32,
     pub effects: EffectContext,
+    pub tables: Option<TableContext>,
     /// Whether a `memory.grow` has exceeded the module's own maximum.
     pub has_refused_growth: bool,
 }
@@ -244,6 +252,7 @@ impl Call {
                 undo_log: UndoLog::new()?,
                 undo_cursor: 0,
                 effects: EffectContext::default(),
+                tables: None,
                 has_refused_growth: false,
             }),
         };
@@ -292,6 +301,7 @@ pub struct HostState {
     /// Present during a call.
     pub context: Option<Box<CallContext>>,
     pub binding: MemoryBinding,
+    pub table_window: TableWindow,
 }
 
 impl ResourceLimiter for HostState {
@@ -345,6 +355,20 @@ pub fn check_range(memory: &[u8], pointer: u32, length: usize) -> Result<Range<u
     if range.end <= memory.len() { Ok(range) } else { Err(Trap::MemoryOutOfBounds) }
 }
 
+/// Copies `source` to the guest, and returns the new undo cursor.
+#[inline]
+pub fn write_bytes(
+    memory: &mut [u8],
+    undo_log: &mut UndoLog,
+    source: &[u8],
+    (pointer, cursor): (u32, u32),
+) -> wasmtime::Result<u32> {
+    let range = check_range(memory, pointer, source.len())?;
+    let cursor = undo_log.save_range(memory, range.clone(), cursor)?;
+    memory[range].copy_from_slice(source);
+    Ok(cursor)
+}
+
 fn read_argument(
     mut caller: Caller<'_, HostState>,
     pointer: u32,
@@ -353,10 +377,7 @@ fn read_argument(
     let (memory, context) = split_caller(&mut caller)?;
     let source = context.get_readable_range();
     context.next_chunk_start = context.next_chunk_start.and(Some(source.end));
-    let range = check_range(memory, pointer, source.len())?;
-    let cursor = context.undo_log.save_range(memory, range.clone(), cursor)?;
-    memory[range].copy_from_slice(&context.transcript[source]);
-    Ok(cursor)
+    write_bytes(memory, &mut context.undo_log, &context.transcript[source], (pointer, cursor))
 }
 
 fn emit_output(
@@ -391,6 +412,7 @@ pub fn create_linker(engine: &Engine) -> wasmtime::Result<Linker<HostState>> {
     linker.func_wrap(HOST_MODULE, HostFunction::SaveRange.get_name(), save_range)?;
     linker.func_wrap(HOST_MODULE, HostFunction::FlushUndo.get_name(), flush_undo)?;
     effects::link_functions(&mut linker)?;
+    tables::link_functions(&mut linker)?;
     Ok(linker)
 }
 

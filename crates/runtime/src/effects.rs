@@ -11,7 +11,7 @@ use wasmtime::{Caller, Linker};
 
 use crate::{
     Program,
-    call::{CallContext, Fault, HostState, check_range, split_caller},
+    call::{CallContext, Fault, HostState, check_range, split_caller, write_bytes},
 };
 
 /// The part of a call's context that only these host functions use.
@@ -135,19 +135,6 @@ fn send_message(
     record_effect(context, Effect::Send { app, key, data }, key.len() + data.len())
 }
 
-/// Copies `source` to the guest, and returns its length and the new undo cursor.
-fn write_text(
-    memory: &mut [u8],
-    undo_log: &mut crate::undo::UndoLog,
-    source: &[u8],
-    (pointer, cursor): (u32, u32),
-) -> wasmtime::Result<(u32, u32)> {
-    let range = check_range(memory, pointer, source.len())?;
-    let cursor = undo_log.save_range(memory, range.clone(), cursor)?;
-    memory[range].copy_from_slice(source);
-    Ok((source.len() as u32, cursor))
-}
-
 fn read_key(
     mut caller: Caller<'_, HostState>,
     pointer: u32,
@@ -156,7 +143,10 @@ fn read_key(
     let (memory, context) = split_caller(&mut caller)?;
     let key = context.effects.key.as_ref().ok_or(Fault::Trap("a start function has no key"))?;
     wasmtime::ensure!(!key.is_empty(), "Workload::set_key was not called");
-    write_text(memory, &mut context.undo_log, key.as_bytes(), (pointer, cursor))
+    Ok((
+        key.len() as u32,
+        write_bytes(memory, &mut context.undo_log, key.as_bytes(), (pointer, cursor))?,
+    ))
 }
 
 fn read_sender(
@@ -165,7 +155,11 @@ fn read_sender(
     cursor: u32,
 ) -> wasmtime::Result<(u32, u32)> {
     let (memory, context) = split_caller(&mut caller)?;
-    write_text(memory, &mut context.undo_log, &context.effects.sender, (pointer, cursor))
+    let sender = &context.effects.sender;
+    Ok((
+        sender.len() as u32,
+        write_bytes(memory, &mut context.undo_log, sender, (pointer, cursor))?,
+    ))
 }
 
 fn get_timer_id(mut caller: Caller<'_, HostState>) -> wasmtime::Result<u64> {

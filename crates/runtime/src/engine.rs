@@ -174,6 +174,11 @@ impl Runtime {
         check_limits(&deployment.limits)
             .map_err(|error| RuntimeError::StartFailed(error.to_string()))?;
         let compiled = self.compile_module(actual, module);
+        if compiled.as_ref().is_ok_and(|compiled| compiled.has_table_imports()) {
+            // An export can carry any module, and only a verified one never writes to a shared table.
+            verify_deployment(module, &deployment.limits)
+                .map_err(|cause| RuntimeError::InvalidModule(cause.to_string()))?;
+        }
         compiled.and_then(|compiled| Program::new(deployment.clone(), compiled)).map_err(|error| {
             // Version 1 of the metadata group stored modules without verifying them.
             match verify_deployment(module, &deployment.limits) {

@@ -3,6 +3,8 @@
 use tailfold_module::ValidationError;
 use tailfold_protocol::{Digest, InputOffset};
 
+use crate::MissingTableData;
+
 /// A module or its limits cannot be deployed.
 #[derive(Debug, thiserror::Error)]
 pub enum ModuleError {
@@ -15,7 +17,8 @@ pub enum ModuleError {
     Runtime(#[from] RuntimeError),
 }
 
-/// A node-local failure, never visible to the guest. Discard the workload that returned it.
+/// A node-local failure, never visible to the guest. Discard the workload that returned it, except
+/// after [`Self::TableUnavailable`].
 #[derive(Debug, thiserror::Error)]
 pub enum RuntimeError {
     /// Includes failed allocations and an exhausted native stack.
@@ -34,6 +37,9 @@ pub enum RuntimeError {
     InvalidDelta(String),
     #[error("input out of order: expected_offset={expected}, actual_offset={actual}")]
     OffsetMismatch { expected: InputOffset, actual: InputOffset },
+    /// The transaction has changed nothing. Load the data, and repeat it.
+    #[error(transparent)]
+    TableUnavailable(MissingTableData),
 }
 
 impl From<wasmtime::Error> for RuntimeError {

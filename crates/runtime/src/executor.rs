@@ -7,6 +7,7 @@ use std::sync::Arc;
 
 use tailfold_module::format::{
     Counter, DISPATCH_EXPORT, Entry, GLOBAL_EXPORT_PREFIX, HostFunction, MEMORY_EXPORT,
+    TABLE_MEMORY_EXPORT,
 };
 use tailfold_protocol::version::FormatVersion;
 use wasmtime::{Global, InstancePre, Memory, Store, Trap, TypedFunc, Val};
@@ -18,6 +19,7 @@ use crate::{
     memory::{GuestMemory, MemoryBinding},
     monitor::check_monitor,
     native_stack::run_on_guest_stack,
+    table_window::TableWindow,
 };
 
 type Dispatcher = TypedFunc<(u32, u32, u64, i64, i64, u32, u32), (i64, u32)>;
@@ -49,6 +51,10 @@ impl CompiledModule {
     /// Returns whether the module can use timers, messages or its key.
     pub fn has_effect_imports(&self) -> bool {
         self.template.module().imports().len() > HostFunction::BASIC_COUNT
+    }
+
+    pub fn has_table_imports(&self) -> bool {
+        self.template.module().imports().len() > HostFunction::EFFECT_COUNT
     }
 
     pub fn has_entry(&self, entry: Entry) -> bool {
@@ -105,7 +111,8 @@ impl Executor {
     /// Also returns the memory after the instantiation, which precedes the start function.
     pub fn new(module: &CompiledModule) -> Result<(Self, GuestMemory), RuntimeError> {
         let (binding, mut guest_memory) = (MemoryBinding::default(), module.create_memory()?);
-        let state = HostState { context: None, binding: binding.clone() };
+        let table_window = TableWindow::prepare_instantiation();
+        let state = HostState { context: None, binding: binding.clone(), table_window };
         let mut store = Store::new(module.template.module().engine(), state);
         store.limiter(|state| state);
         store.epoch_deadline_callback(|_| {
@@ -119,6 +126,7 @@ impl Executor {
                 Some(fault) => RuntimeError::StartFailed(fault.to_string()),
                 None => error.into(),
             })?;
+        store.data_mut().table_window.memory = instance.get_memory(&mut store, TABLE_MEMORY_EXPORT);
         let names = module.template.module().exports().map(|export| export.name());
         let globals: Vec<_> = (names.filter(|name| name.starts_with(GLOBAL_EXPORT_PREFIX)))
             .filter_map(|name| instance.get_global(&mut store, name))
@@ -165,6 +173,9 @@ impl Executor {
         });
         call.0 = self.store.data_mut().context.take();
         self.published_extent = get_extent(memory);
+        if self.store.data().table_window.get_table().is_some() {
+            TableWindow::set_table(&mut self.store, None)?;
+        }
         self.read_globals();
         match result {
             Ok((remaining_gas @ 0.., cursor)) => {

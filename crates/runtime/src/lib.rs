@@ -30,6 +30,8 @@ mod program;
 mod region;
 mod snapshot;
 mod sparse;
+mod table_window;
+mod tables;
 mod timers;
 mod undo;
 mod unverified;
@@ -45,6 +47,7 @@ pub use crate::{
     migration::{ChangedPaths, Excerpt, LossCheck, LostValue, MigrationFailure, StateLoss},
     program::Program,
     snapshot::{CapturedSnapshot, EncodedSnapshot, SnapshotDecoder},
+    tables::{MissingTableData, TableAccess, TableBinding, TableRead, TableSource},
     timers::{DueTimer, PendingTimers},
     unverified::{OffsetRanges, UnverifiedTail},
     workload::{InputOutcome, ReplayCost, Workload},

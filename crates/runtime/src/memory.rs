@@ -17,6 +17,7 @@ use crate::{
     PAGE_BYTES, RuntimeError, WASM_PAGE_BYTES,
     data_image::DataImage,
     region::{Region, discard_pages, is_zero_page},
+    table_window::NEXT_EXTENT,
     undo::{Arena, UndoLog},
 };
 
@@ -203,6 +204,9 @@ unsafe impl MemoryCreator for BindingCreator {
                 true => Ok(Box::new(binding)),
                 false => Err("the module does not export its guest memory".into()),
             };
+        }
+        if minimum == 0 {
+            return Ok(Box::new(NEXT_EXTENT.take().ok_or("the module has a second table memory")?));
         }
         if (minimum, maximum) != (ARENA_BYTES, Some(ARENA_BYTES)) {
             return Err(format!(

@@ -77,6 +77,7 @@ struct ProgramData {
     deployment: Deployment,
     module: Arc<CompiledModule>,
     has_effect_imports: bool,
+    has_table_imports: bool,
     initial_memory: InitialMemory,
     initial_globals: Vec<u128>,
     /// Boxed, so that threads share no cache line.
@@ -96,6 +97,7 @@ impl Program {
             module.run_start(compute_input_budget(&deployment.limits))?;
         Ok(Self(Arc::new(ProgramData {
             has_effect_imports: module.has_effect_imports(),
+            has_table_imports: module.has_table_imports(),
             initial_memory: InitialMemory::new(&module, &memory)?,
             deployment,
             module,
@@ -116,6 +118,11 @@ impl Program {
 
     pub fn has_timer_handler(&self) -> bool {
         self.0.module.has_entry(tailfold_module::format::Entry::HandleTimer)
+    }
+
+    #[inline]
+    pub fn has_table_imports(&self) -> bool {
+        self.0.has_table_imports
     }
 
     #[inline]

@@ -9,7 +9,7 @@
 mod deltas;
 mod transaction;
 
-use std::time::Duration;
+use std::{sync::Arc, time::Duration};
 
 use bytes::Bytes;
 use tailfold_module::format::Entry;
@@ -32,6 +32,7 @@ use crate::{
     migration::{LossCheck, Migration, MigrationFailure, StateLoss, Transfer},
     program::compute_state_budget,
     snapshot::{Capture, RestoredState, SnapshotDecoder},
+    tables::{TableRead, TableSource, WorkloadTables},
 };
 
 /// This much memory adds nothing measurable to the time of a snapshot or a restore.
@@ -67,6 +68,7 @@ pub struct Workload {
     /// The skips that the position has not passed, the next one last.
     skips: Vec<Skip>,
     key: WorkloadKey,
+    tables: WorkloadTables,
     timers: PendingTimers,
     /// Those of the last transaction.
     effects: Vec<u8>,
@@ -122,6 +124,7 @@ impl Workload {
             query_gas: 0,
             skips: Vec::new(),
             key: WorkloadKey::default(),
+            tables: WorkloadTables::default(),
             timers: PendingTimers::default(),
             effects: Vec::new(),
         }
@@ -153,6 +156,23 @@ impl Workload {
     /// Sets what the guest's `read_key` returns. Without a key, that call is a [`RuntimeError`].
     pub fn set_key(&mut self, key: impl Into<WorkloadKey>) {
         self.key = key.into();
+    }
+
+    /// Sets where the guest's tables come from. Without a source, an input with a `table_version` lacks
+    /// its tables, and any other has none.
+    pub fn set_table_source(&mut self, source: Arc<dyn TableSource>) {
+        self.tables.source = Some(source);
+    }
+
+    /// Makes the workload record its reads of tables from now on.
+    pub fn trace_table_reads(&mut self) {
+        self.tables.reads.get_or_insert_default();
+    }
+
+    /// Removes the distinct reads since the last call, in their order. They include those of rejected
+    /// inputs, and of transactions that must be repeated.
+    pub fn take_table_reads(&mut self) -> Vec<TableRead> {
+        self.tables.reads.iter_mut().flat_map(|reads| reads.drain(..)).collect()
     }
 
     pub fn get_timers(&self) -> &PendingTimers {
@@ -254,7 +274,8 @@ impl Workload {
             Err(failure) => return Ok(Err(failure)),
         };
         let (key, timers, skips) = (self.key.clone(), self.timers.clone(), self.skips.clone());
-        let copy = Self::from_instance(instance, self.position);
+        let mut copy = Self::from_instance(instance, self.position);
+        copy.tables.source.clone_from(&self.tables.source);
         Ok(Ok((Self { key, timers, skips, ..copy }, loss)))
     }
 

@@ -113,7 +113,7 @@ impl From<UndeliveredMessage> for UndeliveredReport {
 #[derive(Debug, Serialize, ToSchema)]
 pub struct PauseReport {
     pub offset: u64,
-    /// `operator`, `restore`, `limit`, `trap`, `panic`, `migration`, `state_change`, `module`, `message_loop` or `wrong_state`.
+    /// `operator`, `restore`, `limit`, `trap`, `panic`, `table`, `migration`, `state_change`, `module`, `message_loop` or `wrong_state`.
     pub cause: &'static str,
     pub reason: String,
     pub paused_at: String,

@@ -87,6 +87,7 @@ class Pause(NamedTuple):
         "panic",
         "migration",
         "state_change",
+        "table",
         "module",
         "message_loop",
         "wrong_state",

@@ -166,7 +166,7 @@ impl Trial {
                 reason: detail.unwrap_or(reason).to_owned(),
             });
         }
-        if kind == FaultKind::Limit {
+        if matches!(kind, FaultKind::Limit | FaultKind::Table) {
             self.candidate = Candidate::Stopped;
         }
         Ok(())
@@ -186,7 +186,9 @@ fn find_new_fault<'a>(
     candidate: &'a Replay,
     input: &InputRecord<'_>,
 ) -> Option<(Option<TimerId>, FaultKind, &'a str)> {
-    let is_trap = |kind| matches!(kind, FaultKind::Limit | FaultKind::Trap | FaultKind::Panic);
+    let is_trap = |kind| {
+        matches!(kind, FaultKind::Limit | FaultKind::Trap | FaultKind::Panic | FaultKind::Table)
+    };
     // Under the rules of format version 2, a timer's rejection is that of its input.
     let named_timer = match input.cause.decode() {
         Ok(Some(InputCause::Timer { timer_id, .. })) => Some(timer_id),

@@ -17,6 +17,7 @@ use crate::{
     call::{Call, Fault},
     chain,
     program::compute_input_budget,
+    tables::TableContext,
     timers::Setter,
 };
 
@@ -84,7 +85,8 @@ impl Workload {
 
     /// Runs the timers that precede `input` and then `input`, whose offset must be the position's
     /// `next_input_offset`. The outputs, the effects and the counts of the outcome are those of all
-    /// these transactions, and `is_rejected` is true if any was rejected.
+    /// these transactions, and `is_rejected` is true if any was rejected. After
+    /// [`RuntimeError::TableUnavailable`], the outputs and the effects are those of the completed timers.
     pub fn apply_input(
         &mut self,
         input: &InputRecord<'_>,
@@ -94,9 +96,10 @@ impl Workload {
         let mut total = self.run_transaction(input, input_index, outputs)?;
         while self.position.timer_count > 0 {
             let mut effects = self.take_effects();
-            let outcome = self.run_transaction(input, input_index, outputs)?;
+            let outcome = self.run_transaction(input, input_index, outputs);
             effects.append(&mut self.effects);
             self.effects = effects;
+            let outcome = outcome?;
             total.output_count = total.output_count.saturating_add(outcome.output_count);
             total.gas_used += outcome.gas_used;
             total.is_rejected |= outcome.is_rejected;
@@ -169,7 +172,16 @@ impl Workload {
         if self.get_program().has_effect_imports() {
             call.effects.begin_input(self.get_program(), &self.key, cause);
         }
-        let mut result = self.instance.run_call(&mut call, entry, offset.0, record.timestamp.0)?;
+        if self.get_program().has_table_imports() {
+            let table_version = input.cause.get_marks().table_version;
+            call.tables =
+                Some(TableContext { tables: std::mem::take(&mut self.tables), table_version });
+        }
+        let result = self.instance.run_call(&mut call, entry, offset.0, record.timestamp.0);
+        if let Some(context) = call.tables.take() {
+            self.tables = context.tables;
+        }
+        let mut result = result?;
         let has_v3_rules = full.sandbox_version >= FormatVersion::V3;
         let setter = Setter { offset, handler: timer, has_v3_rules };
         if call.effects.count > 0 && result.fault.is_none() {
@@ -181,6 +193,9 @@ impl Workload {
             self.instance.roll_back(&mut call)?;
             if budget.is_allowance_fault(&full, &fault) {
                 return Ok(None);
+            }
+            if let Fault::TableUnavailable(missing) = fault {
+                return Err(RuntimeError::TableUnavailable(*missing));
             }
             self.fault_detail = call.find_abort_detail().map(Into::into);
             let reason = fault.describe_rejection(budget.sandbox_version, cause);

@@ -13,6 +13,7 @@ mod sdk;
 mod snapshot;
 mod sparse_memory;
 mod state_loss;
+mod tables;
 mod timers;
 mod validation;
 mod version_4;
