@@ -97,6 +97,7 @@ The figures are those of their time. `bugs/` has one file for each investigated 
 - [Refolding the unverified deltas](refolds.md)
 - [Replays that read many segments](fragmented-replays.md)
 - [Replaying every workload](bulk-replay.md)
+- [Backtests](backtest.md)
 - [Backup and restore](backup.md)
 - [Verifying and copying a long history](restore-copies.md)
 - [Faults during and after a restore](restore-faults.md)

@@ -143,6 +143,9 @@ def list_cases(cluster: Cluster, ends: list[str], quiet_key: str) -> dict[str, C
         "cli verify": partial(cluster.run_command, "verify", APP, quiet_key),
         "cli read": partial(cluster.run_command, "read", APP, quiet_key),
         "cli states": partial(cluster.run_command, "states", APP, "--time", middle),
+        "cli backtest": partial(
+            cluster.run_command, "backtest", APP, "examples/modules/ledger.wasm"
+        ),
         "cli subscribe": partial(cluster.run_command, "subscribe", APP, "--limit", "500000"),
     }
 

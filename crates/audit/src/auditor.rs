@@ -26,7 +26,7 @@ use crate::{
 
 /// State queries and explanations. Of this and the next limits, one token gets half.
 const MAX_CONCURRENT_QUERIES: usize = 64;
-/// Verifications, exports, state scans and dry runs, which can run for hours.
+/// Verifications, exports, state scans, dry runs and backtests, which can run for hours.
 const MAX_CONCURRENT_SCANS: usize = 8;
 const MIN_REPLAY_THREADS: usize = 8;
 const MAX_REPLAY_THREADS: usize = 16;
@@ -42,6 +42,17 @@ const PROGRAM_CACHE_COUNT: usize = 32;
 pub(crate) struct LoadedProgram {
     pub program: Program,
     pub module: Bytes,
+}
+
+/// Where jobs run.
+#[derive(Clone, Copy)]
+enum Threads {
+    Blocking { count: usize, bulk_job_count: usize },
+    Inline,
+}
+
+fn count_cores() -> usize {
+    std::thread::available_parallelism().map_or(1, usize::from)
 }
 
 struct Resources {
@@ -69,9 +80,32 @@ impl Auditor {
         )
     }
 
+    /// For a process that runs one scan at a time: the scan can use every core, and its states half of
+    /// `memory_bytes`.
+    pub fn with_all_cores(runtime: Runtime, memory_bytes: usize) -> Self {
+        // One token gets half of a capacity, and large states get half as many threads as small ones.
+        let threads = Threads::Blocking { count: 4 * count_cores(), bulk_job_count: count_cores() };
+        Self::with_threads(runtime, memory_bytes, &ThrottleSet::default(), threads)
+    }
+
+    /// Returns an auditor that runs each job in its caller's task, as a simulation needs.
+    pub fn new_without_threads(runtime: Runtime) -> Self {
+        Self::with_threads(runtime, DEFAULT_MEMORY_BYTES, &ThrottleSet::default(), Threads::Inline)
+    }
+
     /// Keeps replays within the limit of `memory`, and adds delayed requesters to `throttles`.
     pub fn with_budget(runtime: Runtime, memory: &MemoryBudget, throttles: &ThrottleSet) -> Self {
-        let core_count = std::thread::available_parallelism().map_or(1, usize::from);
+        let count = count_cores().clamp(MIN_REPLAY_THREADS, MAX_REPLAY_THREADS);
+        let threads = Threads::Blocking { count, bulk_job_count: count };
+        Self::with_threads(runtime, memory.get_limit_bytes(), throttles, threads)
+    }
+
+    fn with_threads(
+        runtime: Runtime,
+        memory_bytes: usize,
+        throttles: &ThrottleSet,
+        threads: Threads,
+    ) -> Self {
         let create_limit = |description, capacity, max_waiter_count| {
             let (resource, throttles) = (ThrottledResource::Replays, throttles.clone());
             FairLimit::new(FairLimitConfig {
@@ -82,12 +116,15 @@ impl Auditor {
                 throttles,
             })
         };
-        let (thread_count, quarter_bytes) = (
-            core_count.clamp(MIN_REPLAY_THREADS, MAX_REPLAY_THREADS),
-            memory.get_limit_bytes() / 4,
-        );
+        let (thread_count, bulk_job_count) = match threads {
+            Threads::Blocking { count, bulk_job_count } => (count, bulk_job_count),
+            Threads::Inline => (MIN_REPLAY_THREADS, MIN_REPLAY_THREADS),
+        };
+        let quarter_bytes = memory_bytes / 4;
         let pool = Arc::new(ReplayPool {
             runtime,
+            bulk_job_count,
+            runs_inline: matches!(threads, Threads::Inline),
             threads: create_limit("the replay threads", thread_count, MAX_WAITING_REPLAYS),
             small_memory: create_limit(
                 "the bytes for small states",
@@ -111,7 +148,7 @@ impl Auditor {
                 MAX_CONCURRENT_QUERIES,
             ),
             scan_limit: create_request_limit(
-                "the concurrent verifications, exports, state scans and dry runs",
+                "the concurrent verifications, exports, state scans, dry runs and backtests",
                 MAX_CONCURRENT_SCANS,
             ),
             programs: Mutex::default(),

@@ -84,7 +84,7 @@ impl Auditor {
         let admission = self.admit_scan(app_id).await?;
         let source = WorkloadSource::new(client, app_id, key.into(), &admission);
         let start_replay = || async {
-            let mut opened = PeriodHistory::open(self, &source, period).await?;
+            let opened = PeriodHistory::open(self, &source, period).await?;
             Ok((opened.start_replay().await?, opened))
         };
         let (mut replay, opened) = source.retry_after_trim(start_replay).await?;

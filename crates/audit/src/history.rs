@@ -285,6 +285,14 @@ impl WorkloadHistory {
 
     /// Like [`Self::start_replay`], but the caller can add steps to the last job.
     pub async fn prepare_replay(&self) -> Result<DeferredJob<Replay>, AuditError> {
+        self.prepare_replay_through(self.range.end).await
+    }
+
+    /// Like [`Self::prepare_replay`], with the migrations before the input at `end`.
+    pub async fn prepare_replay_through(
+        &self,
+        end: InputOffset,
+    ) -> Result<DeferredJob<Replay>, AuditError> {
         let offset = self.range.start;
         let snapshot = match self.may_have_snapshots {
             true => self.source.find_snapshot(WorkloadQuery::SnapshotAtOrBefore { offset }).await?,
@@ -296,7 +304,7 @@ impl WorkloadHistory {
             .unwrap_or_default();
         let through = if snapshot.is_some() { offset.min(self.delta_offset) } else { start };
         let deltas = self.source.read_deltas(&mut start, through).await?;
-        self.auditor.reservation.reserve_memory(estimate_span_bytes(start..self.range.end)).await?;
+        self.auditor.reservation.reserve_memory(estimate_span_bytes(start..end)).await?;
         let (first_compared_offset, chain_check) =
             self.find_first_compared_offset(start..offset).await?;
         let options = ReadOptions {
@@ -306,7 +314,7 @@ impl WorkloadHistory {
         };
         let reader = SpanReader::new(self.source.clone(), start..offset, options);
 
-        let migrations = self.load_migrations(start..self.range.end).await?;
+        let migrations = self.load_migrations(start..end).await?;
         let (key, skips, committed) = (self.source.key.clone(), self.skips.clone(), self.committed);
         let job = self.prepare_workload(snapshot, deltas).await?.add_step(move |mut workload| {
             workload.set_skips(&skips);

@@ -11,6 +11,7 @@
 
 mod admission;
 mod auditor;
+mod backtest;
 mod bulk_replay;
 mod deferred_job;
 mod dry_run;
@@ -30,14 +31,17 @@ mod span;
 mod state;
 mod state_diff;
 mod states;
+mod trial;
 mod verify;
 
 pub use crate::{
     auditor::Auditor,
+    backtest::*,
     dry_run::*,
     effects::{CauseReport, EffectReport},
     error::AuditError,
     export::verify_export,
     report::*,
     states::*,
+    trial::{CandidateFault, OutputDifference},
 };

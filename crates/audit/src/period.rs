@@ -46,12 +46,11 @@ impl PeriodHistory {
     }
 
     /// Returns a replay at the start of the period, with the migrations that can run before its end.
-    pub async fn start_replay(&mut self) -> Result<Replay, AuditError> {
+    pub async fn start_replay(&self) -> Result<Replay, AuditError> {
         let range = self.history.range.clone();
-        self.history.range.end = range.end + u64::from(self.to_time.is_some());
-        let replay = self.history.start_replay().await;
-        self.history.range.end = range.end;
-        let mut replay = replay?;
+        let end = range.end + u64::from(self.to_time.is_some());
+        let job = self.history.prepare_replay_through(end).await?;
+        let mut replay = job.run_steps(&self.history.auditor).await?;
         // A migration at the last offset precedes only the timers that are due from its start on.
         let later = replay.migrations.iter().position(|next| {
             next.boundary.input_offset == range.end && next.boundary.starts_at > self.to_time

@@ -40,6 +40,8 @@ pub struct Replay {
     effects: Vec<u8>,
     /// The offset of the first of `outputs`.
     output_start: OutputOffset,
+    /// The lengths of `outputs` and `effects` at [`Self::exclude_results`].
+    excluded_lengths: (usize, usize),
 }
 
 pub fn create_mismatch(offset: InputOffset, description: impl Into<String>) -> AuditError {
@@ -82,9 +84,17 @@ pub fn visit_inputs<'a>(
 
 impl Replay {
     pub fn new(workload: Workload, migrations: VecDeque<PendingMigration>) -> Self {
-        let (snapshot_count, outputs, effects) = Default::default();
+        let (snapshot_count, outputs, effects, excluded_lengths) = Default::default();
         let output_start = workload.get_position().output_tail;
-        Self { workload, migrations, snapshot_count, outputs, effects, output_start }
+        Self {
+            workload,
+            migrations,
+            snapshot_count,
+            outputs,
+            effects,
+            output_start,
+            excluded_lengths,
+        }
     }
 
     pub fn get_offset(&self) -> InputOffset {
@@ -125,6 +135,7 @@ impl Replay {
         } else if before.timer_count == 0 {
             self.outputs.clear();
             self.effects.clear();
+            self.excluded_lengths = (0, 0);
             self.output_start = before.output_tail;
         }
         self.run_migrations(input)?;
@@ -182,8 +193,22 @@ impl Replay {
         Err(create_mismatch(offset, description))
     }
 
+    /// Omits the results so far from those of the last input, so that a period can start or end among
+    /// its timers. The checks against committed outputs still cover them.
+    pub fn exclude_results(&mut self) {
+        self.excluded_lengths = (self.outputs.len(), self.effects.len());
+    }
+
+    fn decode_outputs(&self) -> impl Iterator<Item = StepOutput<'_>> {
+        decode_sequence(&self.outputs[self.excluded_lengths.0..]).flatten()
+    }
+
+    fn get_effects(&self) -> &[u8] {
+        &self.effects[self.excluded_lengths.1..]
+    }
+
     fn list_bodies(&self) -> impl Iterator<Item = OutputBody<'_>> {
-        decode_sequence::<StepOutput<'_>>(&self.outputs).flatten().map(|output| output.body)
+        self.decode_outputs().map(|output| output.body)
     }
 
     /// Returns whether the last input produced exactly `committed`.
@@ -196,7 +221,14 @@ impl Replay {
 
     /// Returns whether the last inputs of both replays produced the same outputs and effects.
     pub fn has_same_outputs(&self, other: &Self) -> bool {
-        self.list_bodies().eq(other.list_bodies()) && self.effects == other.effects
+        self.list_bodies().eq(other.list_bodies())
+            && self.get_effects().iter().eq(other.get_effects())
+    }
+
+    /// Returns whether the last input produced the bodies of `committed`, and no effect.
+    pub fn has_only_outputs(&self, committed: &[OutputRecord<'_>]) -> bool {
+        self.list_bodies().eq(committed.iter().map(|output| output.body))
+            && self.get_effects().is_empty()
     }
 
     /// Returns the encoded size of the outputs and the effects of `last`, the last transaction.
@@ -211,14 +243,17 @@ impl Replay {
 
     /// Returns the reasons of the last input and of the timers before it, with the timers' ids.
     pub fn list_rejections(&self) -> impl Iterator<Item = (Option<TimerId>, &str)> {
-        decode_sequence::<StepOutput<'_>>(&self.outputs).flatten().filter_map(|output| {
+        self.decode_outputs().filter_map(|output| {
             let OutputBody::Rejected { reason } = output.body else { return None };
             Some((output.timer_id, reason))
         })
     }
 
     pub fn list_effects(&self) -> Vec<EffectReport> {
-        decode_sequence::<Effect<'_>>(&self.effects).flatten().map(EffectReport::from).collect()
+        decode_sequence::<Effect<'_>>(self.get_effects())
+            .flatten()
+            .map(EffectReport::from)
+            .collect()
     }
 
     /// Returns the outputs and the effects of `last`, which is the last transaction.

@@ -39,6 +39,10 @@ pub struct ReplayPool {
     /// In bytes, as is `large_memory`.
     pub small_memory: Arc<FairLimit>,
     pub large_memory: Arc<FairLimit>,
+    /// The jobs of one bulk replay that run or wait for a thread.
+    pub bulk_job_count: usize,
+    /// Whether each job runs in its task, without a monitor.
+    pub runs_inline: bool,
 }
 
 /// What one workload's replay holds until it ends.
@@ -103,6 +107,9 @@ impl Reservation {
         self: &Arc<Self>,
         job: impl FnOnce() -> Result<T, AuditError> + Send + 'static,
     ) -> Result<T, AuditError> {
+        if self.pool.runs_inline {
+            return job();
+        }
         let job_permit = match &self.job_permits {
             Some(permits) => permits.clone().acquire_owned().await.ok(),
             None => None,
@@ -216,7 +223,14 @@ mod tests {
             })
         });
         let runtime = Runtime::new_interruptible(RuntimeConfig { cache_directory: None }).unwrap();
-        Arc::new(ReplayPool { runtime, threads, small_memory, large_memory })
+        Arc::new(ReplayPool {
+            runtime,
+            threads,
+            small_memory,
+            large_memory,
+            bulk_job_count: 4,
+            runs_inline: false,
+        })
     }
 
     fn create_workload(pool: &ReplayPool) -> Workload {

@@ -81,6 +81,15 @@ fn serialize_optional_time<S: Serializer>(
     time.map(|time| time.to_string()).serialize(serializer)
 }
 
+/// Keeps a guest's JSON on one line. It has line breaks only between its tokens.
+pub(crate) fn remove_line_breaks(json: Box<RawValue>) -> Box<RawValue> {
+    const LINE_BREAKS: [char; 2] = ['\n', '\r'];
+    if !json.get().contains(LINE_BREAKS) {
+        return json;
+    }
+    RawValue::from_string(json.get().replace(LINE_BREAKS, " ")).expect("only whitespace changed")
+}
+
 fn is_zero<T: Default + PartialEq>(count: &T) -> bool {
     *count == T::default()
 }

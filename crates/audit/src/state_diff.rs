@@ -31,6 +31,26 @@ impl PartialEq for Scalar {
     }
 }
 
+impl Value {
+    /// Returns a text that is equal for two values that differ only in the order of elements and fields.
+    pub fn format_sorted(&self) -> String {
+        match self {
+            Self::Scalar(Scalar(text)) => text.get().to_owned(),
+            Self::Object(fields) => {
+                let fields = fields
+                    .iter()
+                    .map(|(name, field)| format!("{name:?}:{}", field.format_sorted()));
+                format!("{{{}}}", Vec::from_iter(fields).join(","))
+            }
+            Self::Array(elements) => {
+                let mut elements = Vec::from_iter(elements.iter().map(Self::format_sorted));
+                elements.sort_unstable();
+                format!("[{}]", elements.join(","))
+            }
+        }
+    }
+}
+
 pub fn parse_state(json: &[u8]) -> serde_json::Result<Value> {
     parse_value(serde_json::from_slice(json)?, 0)
 }

@@ -4,7 +4,6 @@ use std::{collections::BTreeMap, sync::Arc};
 
 use futures_util::{StreamExt, future::try_join_all, stream::BoxStream};
 use serde::Serialize;
-use serde_json::value::RawValue;
 use tailfold_client::Client;
 use tailfold_protocol::{
     AppId, Error, GroupId, Timestamp, deployment::Deployment, shard::WorkloadInfo, timer::FoldPoint,
@@ -14,8 +13,8 @@ use tokio::time::Instant;
 use crate::{
     AuditError, Auditor, StatePoint, StateReport,
     bulk_replay::{BulkReplay, ListedWorkload},
-    history::{PROCESSING_TIMEOUT, WorkloadHistory, wait_until_processed},
-    source::WorkloadSource,
+    history::{PROCESSING_TIMEOUT, WorkloadHistory},
+    report::remove_line_breaks,
 };
 
 /// Selects the states of [`Auditor::scan_states`].
@@ -40,14 +39,8 @@ pub struct KeyedState {
 }
 
 impl KeyedState {
-    /// Keeps the state on one line. JSON has line breaks only between its tokens.
     fn new(key: String, mut report: StateReport, scan: &ScanParameters) -> Self {
-        const LINE_BREAKS: [char; 2] = ['\n', '\r'];
-        if let Some(state) = report.state.as_mut().filter(|state| state.get().contains(LINE_BREAKS))
-        {
-            *state = RawValue::from_string(state.get().replace(LINE_BREAKS, " "))
-                .expect("only whitespace changed");
-        }
+        report.state = report.state.map(remove_line_breaks);
         report.time = Some(scan.time);
         Self { key, key_prefix: scan.key_prefix.clone(), report }
     }
@@ -106,7 +99,7 @@ impl Auditor {
 }
 
 /// Has each shard check `time` and move past it, so that a later listing covers every input up to it.
-async fn finalize_time(
+pub(crate) async fn finalize_time(
     client: &Client,
     app: AppId,
     key_prefix: &str,
@@ -154,24 +147,14 @@ impl ScanParameters {
 
     async fn replay_workload(
         &self,
-        ListedWorkload { auditor, source, mut info }: ListedWorkload,
+        mut workload: ListedWorkload,
     ) -> Result<Option<StateReport>, AuditError> {
-        let is_idle = info.position.next_input_offset == info.input_tail;
-        // An idle workload has no input after its last progress.
-        let offset = match is_idle && info.last_progress_at <= self.time {
-            true => info.input_tail,
-            false => source.count_inputs(Some(self.time)).await?,
-        };
+        let offset = workload.count_inputs(self.time).await?;
         if offset.0 == 0 {
             return Ok(None);
         }
-        if info.position.next_input_offset < offset {
-            let timeout = self.processing_deadline.saturating_duration_since(Instant::now());
-            let WorkloadSource { client, app, key, .. } = &source;
-            info = wait_until_processed(client, *app, key, Some(offset), timeout)
-                .await?
-                .unwrap_or(info);
-        }
+        workload.wait_for_inputs(offset, self.processing_deadline).await?;
+        let ListedWorkload { auditor, source, info } = workload;
         if info.position.deployment.0 as usize <= self.deployments.len() {
             let mut history = WorkloadHistory::from_description(
                 &auditor,

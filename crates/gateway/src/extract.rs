@@ -87,6 +87,17 @@ impl<S: Send + Sync> FromRequestParts<S> for AllowChange {
     }
 }
 
+/// The values of the repeatable parameter `key`. It must precede [`Query`].
+pub(crate) struct Keys(pub BTreeSet<String>);
+
+impl<S: Send + Sync> FromRequestParts<S> for Keys {
+    type Rejection = ApiError;
+
+    async fn from_request_parts(parts: &mut Parts, _: &S) -> Result<Self, ApiError> {
+        Ok(Self(take_parameter(parts, "key").await?.into_iter().collect()))
+    }
+}
+
 /// The header `Expected-Deployment`: the latest deployment before the first attempt of a release.
 pub(crate) struct ExpectedDeployment(pub Option<DeploymentId>);
 

@@ -126,7 +126,7 @@ impl Program {
     }
 
     #[inline]
-    pub(crate) fn has_effect_imports(&self) -> bool {
+    pub fn has_effect_imports(&self) -> bool {
         self.0.has_effect_imports
     }
 

@@ -173,6 +173,7 @@ fn summarize_run(
         ("simulated seconds", world.scheduler.now.0 / 1_000_000),
         ("step verdicts", world.monitor.step_verdict_count),
         ("delivered messages", transfers.totals.received_count as u64),
+        ("backtested differences", transfers.backtest_difference_count),
         ("fired timers", transfers.totals.fired_timer_count as u64),
         ("compared transfer outputs", transfers.order_counts.compared_output_count),
         ("timers before their own input", transfers.order_counts.early_timer_count),

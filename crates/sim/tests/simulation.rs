@@ -130,6 +130,7 @@ fn conserves_transfers_and_orders_timers_under_random_faults() {
     for (name, min_count) in [
         ("delivered messages", 1000),
         ("fired timers", 1000),
+        ("backtested differences", 1000),
         ("timers before their own input", 1000),
         ("inputs before a due timer", 0),
         ("boundaries among timers", 0),

@@ -8,6 +8,7 @@ from collections import Counter
 from collections.abc import Iterable, Iterator, Sequence
 from datetime import UTC, datetime
 from functools import partial
+from itertools import chain
 from pathlib import Path
 from time import monotonic
 from typing import Any, Literal, Self
@@ -64,6 +65,18 @@ def _build_path(app: str, key: str | None = None, resource: str = "", /, **query
         {name: value for name, value in query.items() if value is not None}, doseq=True
     )
     return path + resource + (f"?{parameters}" if parameters else "")
+
+
+def _format_time(name: str, time: datetime | None) -> str | None:
+    if time is not None and not isinstance(time, datetime):
+        raise TypeError(f"{name}={time!r} is not a datetime: pass a time of day and a time zone")
+    if time is not None and time.utcoffset() is None:
+        raise ValueError(f"{name}={time} has no time zone")
+    return None if time is None else time.astimezone(UTC).isoformat()
+
+
+def _parse_exact_lines(body: bytes) -> list[dict[str, Any]]:
+    return [parse_exact_json(line) for line in body.splitlines()]
 
 
 def _count_closed_faults(app: str, summary: dict[str, int]) -> int:
@@ -385,14 +398,54 @@ class Client:
 
         A key without inputs raises an error with the code "not_found".
         """
-        if time is not None and not isinstance(time, datetime):
-            raise TypeError(f"time={time!r} is not a datetime: pass a time of day and a time zone")
-        if time is not None and time.utcoffset() is None:
-            raise ValueError(f"time={time} has no time zone")
-        time_text = time and time.astimezone(UTC).isoformat()
-        path = _build_path(app, key, "/state", offset=offset, time=time_text)
+        path = _build_path(app, key, "/state", offset=offset, time=_format_time("time", time))
         body = parse_exact_json(self._send_request("GET", path))
         return State(body["offset"], body["digest"], body.get("state"))
+
+    def backtest(
+        self,
+        app: str,
+        module: bytes,
+        *,
+        from_time: datetime | None = None,
+        to_time: datetime | None = None,
+        keys: str | Sequence[str] | None = None,
+        key_prefix: str | None = None,
+        partition: tuple[int, int] | None = None,
+        sample_percent: float | None = None,
+        argument: str | None = None,
+        send_to: str | Sequence[str] | None = None,
+        progress: bool = False,
+        **limits: int,
+    ) -> Iterator[dict[str, Any]]:
+        """Replays a period on `module`, and yields each line of the HTTP API's response.
+
+        A line's "type" is "output", "state", "gap", "progress" or, last, "totals". After a gap, it
+        then raises an error with the code "incomplete". `partition` is an index and a count.
+        """
+        if keys is not None and not keys:
+            raise ValueError("keys is empty; pass None to select every workload")
+        query: dict[str, object] = {
+            "from": _format_time("from_time", from_time),
+            "to": _format_time("to_time", to_time),
+            "key": keys,
+            "key_prefix": key_prefix,
+            "partition": partition and f"{partition[0]}/{partition[1]}",
+            "sample": None if sample_percent is None else f"{sample_percent}%",
+            "argument": argument,
+            "send_to": None if send_to is None else send_to or app,
+            "progress": progress,
+        }
+        path = _build_path(app, None, "/backtest", **query, **limits)
+        backoff = Backoff(self._timeout_s)
+        while True:
+            stream = self._transport.stream_lines(path, _SCAN_TIMEOUT_S, module, _parse_exact_lines)
+            try:
+                # A retry after the first line would repeat it.
+                return chain(next(filter(None, stream)), chain.from_iterable(stream))
+            except TailfoldError as error:
+                if not backoff.wait_for_retry(error):
+                    raise
 
     def describe_workload(self, app: str, key: str) -> WorkloadInfo:
         body = json.loads(self._send_request("GET", _build_path(app, key)))

@@ -174,14 +174,19 @@ class Transport:
             return response.read()
 
     def stream_lines(
-        self, path: str, timeout_s: float | None = None
+        self,
+        path: str,
+        timeout_s: float | None = None,
+        body: bytes | None = None,
+        parse: Callable[[bytes], list[dict[str, Any]]] = parse_lines,
     ) -> Iterator[list[dict[str, Any]]]:
         """Yields the lines of a response as they arrive. Raises if its last line is an error."""
-        with self._open_response("GET", path, None, timeout_s or ATTEMPT_TIMEOUT_S) as response:
+        method = "GET" if body is None else "POST"
+        with self._open_response(method, path, body, timeout_s or ATTEMPT_TIMEOUT_S) as response:
             partial_line = b""
             while chunk := response.read1(_READ_SIZE_BYTES):
                 complete_lines, _, partial_line = (partial_line + chunk).rpartition(b"\n")
-                lines = parse_lines(complete_lines)
+                lines = parse(complete_lines)
                 if lines and "error" in lines[-1]:
                     yield lines[:-1]
                     raise parse_error(lines[-1])

@@ -8,14 +8,12 @@ use tailfold_client::Client;
 use tailfold_protocol::{DeploymentId, Error, InputOffset, release::Releases, shard::WorkloadInfo};
 use tailfold_runtime::LossCheck;
 
-use super::{
-    DryRunReport, list_deployments,
-    plan::{Plan, locate_state},
-};
+use super::{DryRunReport, latest_state::prepare_latest_state, list_deployments};
 use crate::{
     AuditError, Auditor,
     bulk_replay::{BulkReplay, ListedWorkload},
     history::WorkloadHistory,
+    trial::{Plan, locate_state},
 };
 
 /// The result of [`Auditor::forecast_pauses`].
@@ -109,7 +107,7 @@ async fn predict_pause(
     let history = WorkloadHistory::from_description(auditor, source, info, deployments);
     let job = history.prepare_replay().await?.add_step(|replay| Ok((replay, ())));
     let target = plan.candidate.clone();
-    let job = plan.prepare_latest_state(&history, job).await?.add_step(move |(state, ())| {
+    let job = prepare_latest_state(plan, &history, job).await?.add_step(move |(state, ())| {
         Ok((state.get_running_deployment(), state.check_migration(&target, LossCheck::Run)?))
     });
     let (running, report) = job.run_steps(auditor).await?;

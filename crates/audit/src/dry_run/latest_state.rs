@@ -1,9 +1,36 @@
-//! Migrates a workload's latest state to a candidate as its shard and agent would. Performs no I/O.
+//! Migrates a workload's latest state to a candidate as its shard and agent would.
 
-use tailfold_protocol::{DeploymentId, fault::FaultKind};
+use tailfold_protocol::{DeploymentId, Timestamp, fault::FaultKind};
 use tailfold_runtime::{LossCheck, Program, QueryError, RuntimeError, Workload};
 
 use super::{DryRunReport, FailedMigration, NewFault};
+use crate::{
+    AuditError,
+    deferred_job::DeferredJob,
+    history::WorkloadHistory,
+    replay::Replay,
+    trial::{Plan, locate_state},
+};
+
+/// Continues the replay of `job`, which has processed the last input of `history`, up to the
+/// migration to the candidate.
+pub async fn prepare_latest_state<T: Send + 'static>(
+    plan: &Plan,
+    history: &WorkloadHistory,
+    mut job: DeferredJob<(Replay, T)>,
+) -> Result<DeferredJob<(LatestState, T)>, AuditError> {
+    if history.committed.timer_count > 0 {
+        let (replay, result) = job.run_steps(&history.auditor).await?;
+        let replay = history.fire_timers(replay, Timestamp(i64::MAX)).await?;
+        job = DeferredJob::new(|| Ok((replay, result)));
+    }
+    let state = locate_state(history.initial_deployment, &history.boundaries, history.range.end);
+    let path = plan.load_path(history, state).await?;
+    let key = history.source.key.clone();
+    Ok(job.add_step(move |(replay, result)| {
+        Ok((LatestState::new(key, replay.workload, &path)?, result))
+    }))
+}
 
 /// A workload's latest state, after the deployments that precede the candidate.
 pub struct LatestState {

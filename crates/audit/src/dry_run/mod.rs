@@ -6,9 +6,8 @@
 
 mod forecast;
 mod latest_state;
-mod plan;
+mod recent_inputs;
 mod report;
-mod trial;
 
 use std::{
     cmp::Reverse,
@@ -21,8 +20,7 @@ use bytes::Bytes;
 use futures_util::{StreamExt, stream};
 use tailfold_client::Client;
 use tailfold_protocol::{
-    AppId, DeploymentId, Error, GroupId, InputOffset, deployment::Deployment, release::Releases,
-    shard::WorkloadInfo,
+    AppId, DeploymentId, Error, GroupId, InputOffset, deployment::Deployment, shard::WorkloadInfo,
 };
 use tailfold_runtime::LossCheck;
 
@@ -30,17 +28,15 @@ pub use self::{
     forecast::PauseForecast,
     report::{
         Allowances, ChangedValue, DryRunOptions, DryRunReport, FailedMigration, NewFault,
-        OmittedInputs, OutputDifference,
+        OmittedInputs,
     },
 };
-use self::{
-    plan::{Plan, locate_state},
-    trial::Trial,
-};
+use self::{latest_state::prepare_latest_state, recent_inputs::prepare_trial};
 use crate::{
     AuditError, Auditor, Period,
     bulk_replay::{BulkReplay, ListedWorkload},
     history::WorkloadHistory,
+    trial::{Plan, locate_state},
 };
 
 const DEFAULT_INPUT_LIMIT: u64 = 1000;
@@ -74,7 +70,7 @@ impl Auditor {
         module: Bytes,
         options: DryRunOptions,
     ) -> Result<DryRunReport, AuditError> {
-        let mut deployment = Deployment {
+        let deployment = Deployment {
             app_name: app.to_owned(),
             canary: options.canary,
             allowed_changes: options.allowed_changes,
@@ -91,15 +87,10 @@ impl Auditor {
             return Ok(total);
         }
         let earlier = list_deployments(client, app, &workloads).await?;
-        deployment.id = DeploymentId(earlier.len() as u32 + 1);
-        Releases(&earlier)
-            .complete_release(&mut deployment, client.get_cluster_map().active_version);
-        total.allowed_changes = deployment.allowed_changes.clone();
-        deployment.send_to =
-            options.send_to.or_else(|| Some(earlier.last()?.send_to.clone())).unwrap_or_default();
-        let runtime = self.get_runtime();
-        let program = self.run_job(move || Ok(runtime.load_program(&deployment, &module)?)).await?;
-        let plan = Arc::new(Plan::new(&earlier, program));
+        let plan = Arc::new(
+            Plan::load(self, client, &earlier, deployment, module, options.send_to).await?,
+        );
+        total.allowed_changes = plan.candidate.get_deployment().allowed_changes.clone();
 
         total.total_workload_count = workloads.len() as u64;
         let (sample_count, input_limit) =
@@ -208,12 +199,12 @@ async fn check_workload(
     {
         return Ok(DryRunReport { compared_workload_count: 1, ..report });
     }
-    let job =
-        Trial::prepare_replay(plan, &history).await?.add_step(|trial| Ok(trial.finish_replay()));
+    let job = prepare_trial(plan, &history, info).await?;
     let candidate = plan.candidate.clone();
-    let job = (plan.prepare_latest_state(&history, job).await?).add_step(move |(state, replay)| {
-        Ok((replay, state.check_migration(&candidate, LossCheck::RunWithAnswers)?))
-    });
+    let job =
+        (prepare_latest_state(plan, &history, job).await?).add_step(move |(state, replay)| {
+            Ok((replay, state.check_migration(&candidate, LossCheck::RunWithAnswers)?))
+        });
     let (mut replay, migration) = job.run_steps(auditor).await?;
 
     let (_, running) = locate_state(history.initial_deployment, &history.boundaries, end);

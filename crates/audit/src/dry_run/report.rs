@@ -13,7 +13,7 @@ use tailfold_protocol::{
 };
 use tailfold_runtime::{ChangedPaths, Excerpt, LostValue, StateLoss};
 
-use crate::{EffectReport, Output, Payload, StateChange};
+use crate::{OutputDifference, Payload, StateChange};
 
 /// The length of each list in a report.
 const MAX_LISTED_COUNT: usize = 100;
@@ -120,20 +120,6 @@ impl OmittedInputs {
     }
 }
 
-/// An input whose outputs or effects on the candidate module differ from the committed ones.
-#[derive(Clone, Debug, Serialize)]
-pub struct OutputDifference {
-    pub key: String,
-    pub offset: InputOffset,
-    pub input: Payload,
-    pub committed: Vec<Output>,
-    pub candidate: Vec<Output>,
-    #[serde(skip_serializing_if = "Vec::is_empty")]
-    pub committed_effects: Vec<EffectReport>,
-    #[serde(skip_serializing_if = "Vec::is_empty")]
-    pub candidate_effects: Vec<EffectReport>,
-}
-
 /// A workload whose state cannot move whole to the candidate module.
 #[derive(Clone, Debug, Serialize)]
 pub struct FailedMigration {
@@ -230,7 +216,7 @@ impl DryRunReport {
         (omitted_count > 0).then(|| {
             let total_count = omitted_count + self.input_count;
             format!(
-                "the dry run omitted {omitted_count} of {total_count} inputs: {}",
+                "the dry run omitted {omitted_count} of {total_count} inputs from its comparison of outputs: {}",
                 causes.join(", ")
             )
         })

@@ -116,6 +116,9 @@ fn format_dry_run(report: &DryRunReport) -> String {
             }
         }
     }
+    if (report.differences.len() as u64) < report.differing_input_count {
+        text += "These are the first few differences. `tailfold backtest` lists all.\n";
+    }
     text + &format!(
         "Replayed {} inputs of {} workloads: {} have other outputs. Nothing was deployed.",
         report.input_count, report.workload_count, report.differing_input_count

@@ -3,6 +3,7 @@
 mod admin_log;
 mod agent;
 mod append;
+mod backtest;
 mod backup;
 mod bench;
 mod certificates;
@@ -97,6 +98,8 @@ pub enum Command {
     Explain(explain::Arguments),
     /// Replay a workload, an application or an export, and compare it with its stored history
     Verify(verify::Arguments),
+    /// Replay a period on a candidate module, and print each output and final state that differs
+    Backtest(backtest::Arguments),
     /// Write a period of one workload to a file that `verify` checks with no cluster
     Export(export::Arguments),
 
@@ -170,6 +173,7 @@ impl Command {
             Self::States(arguments) => block_on_pool(states::run_command(arguments)),
             Self::Explain(arguments) => block_on(explain::run_command(arguments)),
             Self::Verify(arguments) => block_on(verify::run_command(arguments)),
+            Self::Backtest(arguments) => backtest::run_command(arguments),
             Self::Export(arguments) => block_on_pool(export::run_command(arguments)),
 
             // Administer a cluster.

@@ -125,19 +125,26 @@ pub(super) struct PeriodParameters {
     limit: Option<u32>,
 }
 
+/// Returns the period of the parameters `from` and `to`.
+pub(super) fn parse_bounds(
+    from: &Option<String>,
+    to: &Option<String>,
+    timezone: Option<&str>,
+) -> Result<Period, ApiError> {
+    let parse_point = |text: &Option<String>, parser: TimeParser, default| {
+        let Some(text) = text else { return Ok(default) };
+        StatePoint::parse(text, |time| parse_query_time_with(parser, time, timezone))
+    };
+    Ok(Period {
+        from: parse_point(from, parse_period_start, StatePoint::Earliest)?,
+        to: parse_point(to, parse_time, StatePoint::Latest)?,
+    })
+}
+
 impl PeriodParameters {
     fn parse_period(&self) -> Result<Period, ApiError> {
-        let parse_point = |text: &Option<String>, parser: TimeParser, default| {
-            let Some(text) = text else { return Ok(default) };
-            StatePoint::parse(text, |time| {
-                parse_query_time_with(parser, time, self.timezone.as_deref())
-            })
-        };
         match self.offset {
-            None => Ok(Period {
-                from: parse_point(&self.from, parse_period_start, StatePoint::Earliest)?,
-                to: parse_point(&self.to, parse_time, StatePoint::Latest)?,
-            }),
+            None => parse_bounds(&self.from, &self.to, self.timezone.as_deref()),
             Some(offset) if self.from.is_none() && self.to.is_none() => {
                 Ok(Period::from_input(InputOffset(offset)))
             }

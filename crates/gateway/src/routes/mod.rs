@@ -4,6 +4,7 @@ mod administration;
 mod append;
 mod applications;
 mod audit;
+mod backtest;
 mod calls;
 mod console;
 mod direct;
@@ -59,6 +60,7 @@ pub(crate) fn create_router(gateway: Arc<Gateway>) -> Router {
         .routes(routes!(audit::verify_workload))
         .routes(routes!(audit::verify_application))
         .routes(routes!(audit::export_period))
+        .routes(routes!(backtest::run_backtest))
         .routes(routes!(administration::list_tokens, administration::create_token))
         .routes(routes!(administration::update_token, administration::revoke_token))
         .routes(routes!(administration::get_retention, administration::change_retention))

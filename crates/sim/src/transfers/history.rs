@@ -7,7 +7,7 @@ use tailfold_protocol::{
     DeploymentId, Error, InputOffset, OutputOffset,
     deployment::{Deployment, MigrationVerdict},
     message::{Request, Response},
-    records::{InputBatch, OutputBatch},
+    records::{InputBatch, OutputBatch, OutputBody},
     shard::{ShardRequest, ShardResponse, WorkloadInfo, WorkloadQuery, WorkloadRef},
 };
 use tailfold_runtime::Workload;
@@ -166,6 +166,19 @@ impl Simulation {
             }
             _ => fail!(Durability, "shard {shard} does not list its deployments"),
         }
+    }
+
+    /// Returns the account's outputs other than rejections, or `None` like [`Self::read_history`].
+    pub(super) fn read_output_data(
+        &mut self,
+        key: &str,
+    ) -> Result<Option<Vec<Vec<u8>>>, Violation> {
+        Ok(self.read_history(key)?.map(|history| {
+            Vec::from_iter(history.outputs.iter().flatten().filter_map(|output| {
+                let OutputBody::Data(data) = output.body else { return None };
+                Some(data.to_vec())
+            }))
+        }))
     }
 
     /// Requires that the account's outputs are those of the reference. Its timers have all fired.

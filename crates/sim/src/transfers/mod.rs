@@ -1,12 +1,14 @@
 //! A second application that moves money with messages and timers, and the checks that none is
 //! lost and that timers and inputs take effect in the order of their times.
 
+mod backtest;
 mod history;
 mod reference;
 
 use std::{sync::LazyLock, time::Duration};
 
 use rand::RngExt;
+use tailfold_audit::Period;
 use tailfold_client::{
     FaultSelection,
     core::{Recipient, ShardAppend},
@@ -48,6 +50,9 @@ pub struct Transfers {
     pub order_counts: history::OrderCounts,
     /// The redrives and dismissals since the last verification.
     tasks: Vec<JoinHandle<()>>,
+    /// The backtests that started together with those.
+    backtests: Vec<backtest::BacktestTask>,
+    pub backtest_difference_count: u64,
 }
 
 fn build_directive(key: Option<String>, action: DirectiveAction) -> Change {
@@ -197,7 +202,7 @@ impl Simulation {
         self.complete_restore_drain()
     }
 
-    /// Redrives or dismisses the open faults. Each redriven input or timer traps again.
+    /// Redrives or dismisses the open faults. Each redriven input or timer traps again. A backtest runs beside it.
     fn start_fault_closure(&mut self) {
         let is_dismissal = self.world.scheduler.random.random_bool(0.2);
         let task = self.spawn_client_task(async move |client| {
@@ -208,6 +213,9 @@ impl Simulation {
             })
         });
         self.transfers.tasks.push(task);
+        let version = self.transfers.tasks.len() % (MODULES.len() + 1);
+        let backtest = self.start_backtest(version, Period::HORIZON);
+        self.transfers.backtests.extend(backtest);
     }
 
     pub fn fetch_totals(&mut self) -> Result<(Totals, EffectStatus), Violation> {
@@ -271,9 +279,11 @@ impl Simulation {
                 && totals.is_settled()
                 && status == EffectStatus::default()
             {
+                let backtests = std::mem::take(&mut self.transfers.backtests);
                 self.transfers = Transfers { totals, ..Transfers::default() };
-                return (0..ACCOUNT_COUNT)
-                    .try_for_each(|index| self.verify_order(&format_key(index)));
+                (0..ACCOUNT_COUNT).try_for_each(|index| self.verify_order(&format_key(index)))?;
+                self.finish_backtests(backtests)?;
+                return self.verify_backtests();
             }
             ensure!(
                 self.world.scheduler.now < deadline,

@@ -1,15 +1,18 @@
 //! A candidate deployment, and the migrations through which a workload's state would reach it.
 
+use std::collections::{BTreeMap, BTreeSet};
+
+use bytes::Bytes;
+use tailfold_client::Client;
 use tailfold_protocol::{
-    DeploymentId, InputOffset, Timestamp,
+    DeploymentId, InputOffset,
     deployment::{Boundary, Deployment, MigrationVerdict},
     release::Releases,
 };
 use tailfold_runtime::{Program, RuntimeError};
 use tokio::sync::OnceCell;
 
-use super::latest_state::LatestState;
-use crate::{AuditError, deferred_job::DeferredJob, history::WorkloadHistory, replay::Replay};
+use crate::{AuditError, Auditor, history::WorkloadHistory};
 
 /// What the workloads of one scan share.
 pub struct Plan {
@@ -30,6 +33,26 @@ impl Plan {
         Self { candidate, deployments, programs }
     }
 
+    /// Compiles the instrumented `module` as the deployment after `earlier`. Without `send_to`, it has the
+    /// receivers of the last of those.
+    pub async fn load(
+        auditor: &Auditor,
+        client: &Client,
+        earlier: &[Deployment],
+        mut deployment: Deployment,
+        module: Bytes,
+        send_to: Option<BTreeSet<String>>,
+    ) -> Result<Self, AuditError> {
+        deployment.id = DeploymentId(earlier.len() as u32 + 1);
+        Releases(earlier)
+            .complete_release(&mut deployment, client.get_cluster_map().active_version);
+        deployment.send_to =
+            send_to.or_else(|| Some(earlier.last()?.send_to.clone())).unwrap_or_default();
+        let runtime = auditor.get_runtime();
+        let load_program = move || Ok(runtime.load_program(&deployment, &module)?);
+        Ok(Self::new(earlier, auditor.run_job(load_program).await?))
+    }
+
     pub fn get_releases(&self) -> Releases<'_> {
         Releases(&self.deployments)
     }
@@ -38,15 +61,32 @@ impl Plan {
         &self.deployments[..self.programs.len()]
     }
 
+    /// Returns [`Self::load_path`] for each state of `history.range` that precedes the candidate, by the
+    /// deployment of its position.
+    pub async fn load_period_paths(
+        &self,
+        history: &WorkloadHistory,
+    ) -> Result<BTreeMap<DeploymentId, Vec<Program>>, AuditError> {
+        let (boundaries, range) = (&history.boundaries, &history.range);
+        let first_count = boundaries.partition_point(|next| next.input_offset < range.start);
+        let last_count = boundaries.partition_point(|next| next.input_offset <= range.end);
+        let mut paths = BTreeMap::new();
+        for count in first_count..=last_count {
+            let state = locate_state(history.initial_deployment, &boundaries[..count], range.end);
+            if state.0 < self.candidate.get_deployment().id {
+                paths.insert(state.0, self.load_path(history, state).await?);
+            }
+        }
+        Ok(paths)
+    }
+
     /// Returns the programs through which a state reaches the candidate, which is not among them.
-    /// The state has passed the committed boundaries up to and including those at input `offset`.
+    /// `passed` and `running` are the result of [`locate_state`].
     pub async fn load_path(
         &self,
         history: &WorkloadHistory,
-        offset: InputOffset,
+        (passed, running): (DeploymentId, DeploymentId),
     ) -> Result<Vec<Program>, AuditError> {
-        let (passed, running) =
-            locate_state(history.initial_deployment, &history.boundaries, offset);
         let releases = self.get_releases();
         let later_ids = releases.list_after(passed).iter().map(|later| later.id);
         let mut ids = releases.select_path(&history.source.key, running, later_ids);
@@ -56,25 +96,6 @@ impl Plan {
             programs.extend(self.load_valid_program(history, id).await?);
         }
         Ok(programs)
-    }
-
-    /// Continues the replay of `job`, which has processed the last input of `history`, up to the
-    /// migration to the candidate.
-    pub async fn prepare_latest_state<T: Send + 'static>(
-        &self,
-        history: &WorkloadHistory,
-        mut job: DeferredJob<(Replay, T)>,
-    ) -> Result<DeferredJob<(LatestState, T)>, AuditError> {
-        if history.committed.timer_count > 0 {
-            let (replay, result) = job.run_steps(&history.auditor).await?;
-            let replay = history.fire_timers(replay, Timestamp(i64::MAX)).await?;
-            job = DeferredJob::new(|| Ok((replay, result)));
-        }
-        let path = self.load_path(history, history.range.end).await?;
-        let key = history.source.key.clone();
-        Ok(job.add_step(move |(replay, result)| {
-            Ok((LatestState::new(key, replay.workload, &path)?, result))
-        }))
     }
 
     /// Returns `None` for a module that no node can start. It holds no state, and must not prevent
@@ -90,7 +111,11 @@ impl Plan {
             )) => Ok(None),
             result => result.map(|loaded| Some(loaded.program)),
         };
-        self.programs[id.0 as usize - 1].get_or_try_init(load_program).await.cloned()
+        match self.programs.get(id.0 as usize - 1) {
+            Some(program) => program.get_or_try_init(load_program).await.cloned(),
+            // The deployment followed the start of the scan.
+            None => load_program().await,
+        }
     }
 }
 
