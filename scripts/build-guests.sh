@@ -41,13 +41,18 @@ if [[ "${1:-}" == --check ]]; then
         --package tailfold-ledger --package tailfold-fraud-scorer --package tailfold-marketplace \
         --target wasm32-unknown-unknown --target-dir "$build_directory" -- --deny warnings
 fi
-for name in ledger fraud-scorer marketplace test-guest; do
+# Takes the names of the module and of its package, and options for cargo.
+compile_rust() {
     RUSTC="$toolchain/bin/rustc" CARGO_ENCODED_RUSTFLAGS="$rust_flags" "$toolchain/bin/cargo" rustc \
-        --locked --quiet --package "tailfold-$name" --lib --crate-type cdylib --profile guest \
-        --target wasm32-unknown-unknown --target-dir "$build_directory"
-    install -m 644 "$build_directory/wasm32-unknown-unknown/guest/tailfold_${name//-/_}.wasm" \
-        "$output_directory/$name.wasm"
+        --locked --quiet --package "tailfold-$2" --lib --crate-type cdylib --profile guest \
+        --target wasm32-unknown-unknown --target-dir "$build_directory" "${@:3}"
+    install -m 644 "$build_directory/wasm32-unknown-unknown/guest/tailfold_${2//-/_}.wasm" \
+        "$output_directory/$1.wasm"
+}
+for name in ledger fraud-scorer marketplace test-guest; do
+    compile_rust "$name" "$name"
 done
+compile_rust forest-scorer fraud-scorer --features forest
 
 # PATH excludes wasm-opt, which clang runs if it finds one.
 compile_c() {

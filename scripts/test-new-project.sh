@@ -12,6 +12,8 @@ trap 'rm -r "$directory"' EXIT
 "$tailfold" new "$directory/accounts" >/dev/null
 cd "$directory/accounts"
 
+# The SDK's native build has other dependencies.
+cargo check --quiet
 cargo add --quiet regex@1
 check='assert!(regex::Regex::new(r"(?i)^[\\w.+-]{1,64}@\\w+\\.\\w{2,}$")?.is_match("a@example.com"));'
 sed --in-place "/let transfer: Transfer/a $check let _fee = transfer.amount * 290;" src/lib.rs

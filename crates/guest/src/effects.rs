@@ -44,6 +44,7 @@ pub struct TestHost {
     pub key: String,
     pub sender: Option<Sender>,
     pub effects: Vec<Effect>,
+    pub tables: crate::TestTables,
 }
 
 #[cfg(target_arch = "wasm32")]

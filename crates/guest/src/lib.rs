@@ -31,14 +31,23 @@ mod allocator;
 mod effects;
 mod redaction;
 mod state;
+mod tables;
+#[cfg(not(target_arch = "wasm32"))]
+mod test_tables;
 
 use std::fmt;
 
 use serde::{Serialize, de::DeserializeOwned};
 
 #[cfg(not(target_arch = "wasm32"))]
-pub use crate::effects::{Effect, TestHost};
-pub use crate::effects::{Sender, Timer, TimerHandler};
+pub use crate::{
+    effects::{Effect, TestHost},
+    test_tables::TestTables,
+};
+pub use crate::{
+    effects::{Sender, Timer, TimerHandler},
+    tables::RawTable,
+};
 use crate::{
     redaction::{redact_message, redact_serde_message},
     state::{Purpose, decode_state, encode_state},

@@ -1,17 +1,22 @@
 //! Scores one merchant's card payments for fraud.
 //!
-//! The score is a logistic function of the card's velocity over three windows, a change of
-//! country, and the amount's distance from the merchant's moving average. Windows use log
-//! timestamps, so a replay computes the same scores.
+//! The features are the card's velocity over three windows, a change of country, and the amount's
+//! distance from the merchant's moving average. Windows use log timestamps, so a replay computes the
+//! same scores. [`ForestScorer`] scores them with a trained model, and also reads a blocklist and exchange
+//! rates. [`FraudScorer`] needs no tables: its score is a logistic function with fixed weights.
 //!
 //! # Invariants
 //!
 //! - The state holds at most [`MAX_CARDS`] cards, each with at most [`MAX_CARD_HISTORY`] payments.
 
+mod forest;
+
 use std::collections::{BTreeMap, VecDeque};
 
 use serde::{Deserialize, Serialize};
 use tailfold_guest::{Input, Outputs, Rejection, Workload, export_workload};
+
+pub use crate::forest::ForestScorer;
 
 pub const MAX_CARDS: usize = 256;
 pub const MAX_CARD_HISTORY: usize = 16;
@@ -33,6 +38,29 @@ pub struct CardPayment {
     pub amount: u32,
     #[serde(default)]
     pub country: String,
+}
+
+impl CardPayment {
+    fn check_lengths(&self) -> Result<(), Rejection> {
+        if self.card.len().max(self.country.len()) > MAX_FIELD_BYTES {
+            return Err(Rejection::new(format!(
+                "card and country must each have at most {MAX_FIELD_BYTES} bytes"
+            )));
+        }
+        Ok(())
+    }
+}
+
+/// The counts are the card's earlier payments in each window.
+#[derive(Clone, Copy)]
+struct Features {
+    minute_count: u32,
+    hour_count: u32,
+    day_count: u32,
+    has_changed_country: bool,
+    /// The standard score of the amount's logarithm, or 0 below the average.
+    amount_score: f64,
+    amount: u32,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -94,7 +122,8 @@ impl FraudScorer {
         self.cards.retain(|_, card| get_last_use(card) > median);
     }
 
-    fn assess_payment(&mut self, payment: CardPayment, timestamp_us: i64) -> Assessment {
+    /// Returns the features of `payment`, then adds it to its card's history.
+    fn record_payment(&mut self, payment: CardPayment, timestamp_us: i64) -> Features {
         let amount_score = self.record_amount(payment.amount).max(0.0);
         if self.cards.len() >= MAX_CARDS && !self.cards.contains_key(&payment.card) {
             self.evict_cards();
@@ -110,13 +139,23 @@ impl FraudScorer {
         }
         card.timestamps_us.push_back(timestamp_us);
         card.country = payment.country;
+        let amount = payment.amount;
+        Features { minute_count, hour_count, day_count, has_changed_country, amount_score, amount }
+    }
 
+    fn assess_payment(&mut self, payment: CardPayment, timestamp_us: i64) -> Assessment {
+        let features = self.record_payment(payment, timestamp_us);
         let log_odds = -4.0
-            + 0.8 * f64::from(minute_count)
-            + 0.2 * f64::from(hour_count)
-            + 0.05 * f64::from(day_count)
-            + 0.6 * amount_score
-            + 2.5 * f64::from(has_changed_country);
+            + 0.8 * f64::from(features.minute_count)
+            + 0.2 * f64::from(features.hour_count)
+            + 0.05 * f64::from(features.day_count)
+            + 0.6 * features.amount_score
+            + 2.5 * f64::from(features.has_changed_country);
+        self.record_score(features, log_odds)
+    }
+
+    fn record_score(&mut self, features: Features, log_odds: f64) -> Assessment {
+        let Features { minute_count, hour_count, day_count, .. } = features;
         let score = (10_000.0 / (1.0 + (-log_odds).exp())).round() / 10_000.0;
         let decision = match score {
             DECLINE_THRESHOLD.. => Decision::Decline,
@@ -132,15 +171,14 @@ impl FraudScorer {
 impl Workload for FraudScorer {
     fn apply(&mut self, input: Input<'_>, outputs: &mut Outputs) -> Result<(), Rejection> {
         let payment: CardPayment = input.parse_json()?;
-        if payment.card.len().max(payment.country.len()) > MAX_FIELD_BYTES {
-            return Err(Rejection::new(format!(
-                "card and country must each have at most {MAX_FIELD_BYTES} bytes"
-            )));
-        }
+        payment.check_lengths()?;
         outputs.emit_json(&self.assess_payment(payment, input.timestamp_us))
     }
 }
 
+#[cfg(feature = "forest")]
+export_workload!(ForestScorer);
+#[cfg(not(feature = "forest"))]
 export_workload!(FraudScorer);
 
 #[cfg(test)]

@@ -9,7 +9,7 @@ use crate::output::{OutputArguments, escape_controls};
 
 const MANIFEST_TEMPLATE: &str = include_str!("../../templates/guest/Cargo.toml.template");
 /// The project has its own copy of the SDK, so it builds without this repository.
-const FILES: [(&str, &str); 15] = [
+const FILES: [(&str, &str); 23] = [
     (".cargo/config.toml", include_str!("../../templates/guest/config.toml")),
     (".gitignore", "/target\n"),
     ("inputs.jsonl", include_str!("../../templates/guest/inputs.jsonl")),
@@ -20,6 +20,14 @@ const FILES: [(&str, &str); 15] = [
     ("sdk/src/allocator.rs", include_str!("../../../guest/src/allocator.rs")),
     ("sdk/src/redaction.rs", include_str!("../../../guest/src/redaction.rs")),
     ("sdk/src/effects.rs", include_str!("../../../guest/src/effects.rs")),
+    ("sdk/src/tables.rs", include_str!("../../../guest/src/tables.rs")),
+    ("sdk/src/test_tables.rs", include_str!("../../../guest/src/test_tables.rs")),
+    ("sdk/rows/Cargo.toml", include_str!("../../templates/guest/rows.toml")),
+    ("sdk/rows/src/columns.rs", include_str!("../../../rows/src/columns.rs")),
+    ("sdk/rows/src/delimited.rs", include_str!("../../../rows/src/delimited.rs")),
+    ("sdk/rows/src/json_lines.rs", include_str!("../../../rows/src/json_lines.rs")),
+    ("sdk/rows/src/lib.rs", include_str!("../../../rows/src/lib.rs")),
+    ("sdk/rows/src/row_set.rs", include_str!("../../../rows/src/row_set.rs")),
     ("sdk/src/state/access.rs", include_str!("../../../guest/src/state/access.rs")),
     ("sdk/src/state/decoder.rs", include_str!("../../../guest/src/state/decoder.rs")),
     ("sdk/src/state/encoder.rs", include_str!("../../../guest/src/state/encoder.rs")),
@@ -51,7 +59,7 @@ pub fn run_command(Arguments { directory, output }: Arguments) -> anyhow::Result
         && name
             .chars()
             .all(|character| character.is_ascii_alphanumeric() || "-_".contains(character))
-        && name.replace('_', "-") != "tailfold-guest";
+        && !["tailfold-guest", "tailfold-rows"].contains(&&*name.replace('_', "-"));
     ensure!(
         is_valid_name,
         "invalid project name {name:?}: expected a letter, then letters, digits, `-` or `_`, and not the SDK's name"

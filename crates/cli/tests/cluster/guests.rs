@@ -34,6 +34,42 @@ fn run_folds_the_sample_inputs() {
 }
 
 #[test]
+fn run_takes_tables_from_files() {
+    let run_scorer = |options: &str| {
+        let command = "run ../modules/forest-scorer.wasm forest-inputs.jsonl --table \
+                       rates=tables/rates.csv --table blocklist=tables/blocklist.csv";
+        let directory = concat!(env!("CARGO_MANIFEST_DIR"), "/../../examples/fraud-scorer");
+        run_binary(format!("{command} {options}").trim_end(), directory)
+    };
+    let output = run_scorer("--table model=tables/model.bin");
+    assert!(output.status.success(), "{output:?}");
+    let lines: Vec<_> = str::from_utf8(&output.stdout).unwrap().lines().collect();
+    let expected = [
+        "approve",
+        "approve",
+        "reported stolen",
+        "approve",
+        "decline",
+        "approve",
+        "no exchange rate",
+    ];
+    assert_eq!(lines.len(), expected.len());
+    assert!(lines.iter().zip(expected).all(|(line, text)| line.contains(text)), "{lines:#?}");
+    for (options, expected) in [
+        ("", r#"unknown table: name="model"; pass --table"#),
+        (
+            "--table-key-field rates=code",
+            "rates from tables/rates.csv: line 1: the first row must be",
+        ),
+        ("--table rates=tables/model.bin", r#"--table names the table "rates" twice"#),
+    ] {
+        let output = run_scorer(options);
+        let message = String::from_utf8_lossy(&output.stderr);
+        assert!(!output.status.success() && message.contains(expected), "{message}");
+    }
+}
+
+#[test]
 fn new_project_passes_its_test_outside_the_repository() {
     let parent = tempfile::tempdir().unwrap();
     assert!(run_binary("new my-guest", &parent).status.success());

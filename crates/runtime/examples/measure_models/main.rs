@@ -1,8 +1,10 @@
 //! Times two kinds of fraud model natively, in plain Wasmtime and in the sandbox, and compares the
 //! sandbox's scores with the native ones:
-//! `cargo run --release -p tailfold-runtime --example measure_models`.
+//! `cargo run --release -p tailfold-runtime --example measure_models`. With the argument `tables`, it
+//! times shared tables instead.
 
 mod guest;
+mod tables;
 
 use std::{hint::black_box, path::Path, process::Command};
 
@@ -37,7 +39,8 @@ fn run_command(command: &mut Command) -> Vec<u8> {
     output.stdout
 }
 
-fn compile_guest(target_feature: &str) -> Vec<u8> {
+/// `source` can embed `forest_file`.
+fn compile_guest(source: &str, target_feature: &str, forest_file: &Path) -> Vec<u8> {
     let script = concat!(env!("CARGO_MANIFEST_DIR"), "/../../scripts/build-guests.sh");
     let toolchain = String::from_utf8(run_command(Command::new(script).arg("--print-toolchain")));
     let directory = tempfile::tempdir().unwrap();
@@ -48,7 +51,8 @@ fn compile_guest(target_feature: &str) -> Vec<u8> {
             .args(["-Copt-level=3", "-Clto", "-Cpanic=abort", "-Cstrip=symbols"])
             .args(["-Coverflow-checks", "-Clink-arg=-zstack-size=262144"])
             .arg(format!("-Ctarget-feature={target_feature}"))
-            .args(["examples/measure_models/guest.rs", "-o"])
+            .env("FOREST_FILE", forest_file)
+            .args([&format!("examples/measure_models/{source}"), "-o"])
             .arg(&module),
     );
     std::fs::read(module).unwrap()
@@ -83,7 +87,8 @@ fn measure_sandbox(runtime: &Runtime, module: &[u8], case: u32) -> (f64, Vec<[u8
 fn measure_cases() {
     let model = guest::generate_model();
     let runtime = Runtime::new(RuntimeConfig { cache_directory: None }).unwrap();
-    let modules = ["-simd128", "+simd128"].map(|feature| (feature, compile_guest(feature)));
+    let modules = ["-simd128", "+simd128"]
+        .map(|feature| (feature, compile_guest("guest.rs", feature, Path::new(""))));
     for (case, name) in (0..).zip(CASES) {
         let mut expected = Vec::new();
         let native_us = measure_us(|seed| {
@@ -105,6 +110,9 @@ fn measure_cases() {
 }
 
 fn main() {
+    if std::env::args().nth(1).is_some_and(|argument| argument == "tables") {
+        return tables::measure_tables();
+    }
     // The model is a value on the stack.
     let thread = std::thread::Builder::new().stack_size(64 << 20).spawn(measure_cases);
     thread.unwrap().join().unwrap();

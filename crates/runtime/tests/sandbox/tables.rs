@@ -63,7 +63,7 @@ fn create_workload(source: impl AsRef<[u8]>) -> Workload {
     Workload::new(&load_deployment(source, 1, LIMITS)).unwrap()
 }
 
-fn create_rates(csv: &str) -> Table {
+fn create_rows(csv: &str) -> Table {
     let version = build_rows(&RowSet::parse(csv.as_bytes(), None).unwrap()).unwrap();
     TableStore::default().add_version(&version).unwrap()
 }
@@ -121,7 +121,7 @@ fn apply_marked(
 
 #[test]
 fn a_lookup_returns_the_length_and_copies_up_to_the_capacity() {
-    let rates = create_rates("c\nUSD\nLONGER KEY\n");
+    let rates = create_rows("c\nUSD\nLONGER KEY\n");
     let mut workload = create_with_tables(LOOKUP, &[("rates", &rates)]);
     workload.trace_table_reads();
     for (key, length, text) in [
@@ -150,8 +150,8 @@ fn an_input_and_the_timer_before_it_read_its_version() {
         "{LOOKUP} (call $set_timer (i64.const 1) (i64.const 500))"
     )));
     workload.set_table_source(Arc::new(VersionedSource(vec![
-        create_rates("a\nUSD"),
-        create_rates("b\nUSD"),
+        create_rows("a\nUSD"),
+        create_rows("b\nUSD"),
     ])));
     let [old, new] = [r#"{"a":"USD"}"#, r#"{"b":"USD"}"#].map(|text| format_value(11, text));
     assert_eq!(apply_marked(&mut workload, 0, b"USD").unwrap().0, [old]);
@@ -170,7 +170,7 @@ fn missing_data_changes_nothing_and_the_repetition_has_the_same_result() {
         build_guest(&format!("(call $emit (i32.const 0) (i32.const 1)) {LOOKUP}")),
     );
     let [mut workload, mut reference] =
-        [store.open(version.digest), create_rates("c\nUSD")].map(|table| {
+        [store.open(version.digest), create_rows("c\nUSD")].map(|table| {
             let mut workload = create_workload(&guest);
             workload.set_table_source(Arc::new(VersionedSource(vec![table])));
             workload
@@ -195,7 +195,7 @@ fn missing_data_changes_nothing_and_the_repetition_has_the_same_result() {
 fn gas_depends_only_on_the_sizes_of_the_key_and_the_value() {
     let many_rows: String = (0..5000).map(|number| format!("{number},y\n")).collect();
     let long_row = format!("c,v\nUSD,{}", "x".repeat(801));
-    let tables = ["c,v\nUSD,x", &format!("c,v\nUSD,y\n{many_rows}"), &long_row].map(create_rates);
+    let tables = ["c,v\nUSD,x", &format!("c,v\nUSD,y\n{many_rows}"), &long_row].map(create_rows);
     let mut workload = create_workload(build_guest(LOOKUP));
     workload.set_table_source(Arc::new(VersionedSource(tables.into())));
     let mut measure_gas =
@@ -225,7 +225,7 @@ fn an_unknown_table_pauses_and_a_guest_cannot_imitate_it() {
 
 #[test]
 fn a_rejection_undoes_the_copied_bytes() {
-    let (rates, model) = (create_rates("c\nUSD"), create_raw(&[7; 50_000]));
+    let (rates, model) = (create_rows("c\nUSD"), create_raw(&[7; 50_000]));
     let apply = format!(
         "{LOOKUP} (drop (call $lookup (i32.const 0) (i32.const 5) (i32.const 15) (i32.const 3) (i32.const 60000) (i32.const 99)))
         (call $copy (i32.const 0) (i32.const 5000) (call $open (i32.const 5) (i32.const 5))) unreachable"
@@ -297,7 +297,7 @@ fn each_raw_read_traps_exactly_past_the_end_of_the_open_table() {
 
 #[test]
 fn the_wrong_kind_of_table_and_a_read_in_a_query_trap() {
-    let (rows, raw) = (create_rates("c\nUSD"), create_raw(b"model"));
+    let (rows, raw) = (create_rows("c\nUSD"), create_raw(b"model"));
     let mut workload = create_with_tables(LOOKUP, &[("rates", &raw)]);
     assert_eq!(apply_data(&mut workload, b"USD"), Err("trap: `lookup` in a raw table".into()));
     let mut workload =
@@ -312,7 +312,7 @@ fn the_wrong_kind_of_table_and_a_read_in_a_query_trap() {
 
 #[test]
 fn a_migration_and_its_copy_keep_the_source() {
-    let mut workload = create_with_tables(LOOKUP, &[("rates", &create_rates("c\nUSD"))]);
+    let mut workload = create_with_tables(LOOKUP, &[("rates", &create_rows("c\nUSD"))]);
     let target = load_deployment(build_guest(LOOKUP), 2, LIMITS);
     let check = tailfold_runtime::LossCheck::Skip;
     let (mut copy, _) = workload.migrate_copy(&target, check).unwrap().ok().unwrap();
@@ -350,4 +350,39 @@ fn a_deployment_needs_version_5_and_cannot_write_to_a_table() {
         RUNTIME.load_program(&deployment, &module),
         Err(RuntimeError::InvalidModule(_))
     ));
+}
+
+#[test]
+fn the_forest_scorer_has_the_outputs_of_its_native_build() {
+    use tailfold_guest::Workload as _;
+
+    let model = include_bytes!("../../../../examples/fraud-scorer/tables/model.bin");
+    let rates = "currency,euros_per_unit\nEUR,1\nUSD,0.92";
+    let blocklist = format!("card,reason\n3,stolen\n4,{}", "long ".repeat(100));
+    let mut outputs = tailfold_guest::Outputs::default();
+    let mut tables = BTreeMap::from([("model".to_owned(), create_raw(model))]);
+    outputs.test_host.tables.set_raw("model", model);
+    for (name, csv) in [("rates", rates), ("blocklist", &blocklist)] {
+        outputs.test_host.tables.set_rows(name, csv, None).unwrap();
+        tables.insert(name.into(), create_rows(csv));
+    }
+    let mut native = tailfold_fraud_scorer::ForestScorer::default();
+    let mut workload = create_workload(tailfold_example_modules::FOREST_SCORER);
+    workload.set_table_source(Arc::new(tables));
+    for offset in 0..500 {
+        let (card, amount, currency) =
+            (offset * offset % 397, 300 << (offset % 8), ["EUR", "USD"][offset as usize % 2]);
+        let data = format!(r#"{{"card":"{card}","amount":{amount},"currency":"{currency}"}}"#);
+        let input = tailfold_guest::Input {
+            data: data.as_bytes(),
+            offset,
+            timestamp_us: offset as i64 * 1000,
+        };
+        outputs.clear();
+        native.apply(input, &mut outputs).unwrap();
+        assert_eq!(
+            apply_data(&mut workload, input.data),
+            Ok(outputs.iter().map(Vec::from).collect())
+        );
+    }
 }

@@ -1,6 +1,9 @@
 //! One application's workloads, timers and messages in memory, on a simulated clock.
 
-use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::{
+    collections::{BTreeMap, BTreeSet, VecDeque},
+    sync::Arc,
+};
 
 use anyhow::ensure;
 use tailfold_protocol::{
@@ -11,7 +14,7 @@ use tailfold_protocol::{
     step::Position,
     timer::NextTimer,
 };
-use tailfold_runtime::{InputOutcome, Program, Workload};
+use tailfold_runtime::{InputOutcome, Program, TableSource, Workload};
 
 /// More messages than this at one time are taken for an endless loop.
 const MAX_CAUSED_INPUT_COUNT: usize = 1_000_000;
@@ -43,6 +46,7 @@ pub struct LocalApplication<O> {
     pub observer: O,
     pub workloads: BTreeMap<String, Workload>,
     program: Program,
+    tables: Arc<dyn TableSource>,
     time: Timestamp,
     /// The deadline of each workload's next timer. An earlier value stays until its time.
     deadlines: BTreeSet<(Timestamp, String)>,
@@ -53,12 +57,18 @@ pub struct LocalApplication<O> {
 }
 
 impl<O: FoldObserver> LocalApplication<O> {
-    pub fn new(program: Program, time: Timestamp, observer: O) -> Self {
+    pub fn new(
+        program: Program,
+        tables: Arc<dyn TableSource>,
+        time: Timestamp,
+        observer: O,
+    ) -> Self {
         let (workloads, deadlines, messages, caused_input_count, outputs) = Default::default();
         Self {
             observer,
             workloads,
             program,
+            tables,
             time,
             deadlines,
             messages,
@@ -71,6 +81,7 @@ impl<O: FoldObserver> LocalApplication<O> {
         if !self.workloads.contains_key(key) {
             let mut workload = Workload::new(&self.program)?;
             workload.set_key(key);
+            workload.set_table_source(self.tables.clone());
             self.workloads.insert(key.to_owned(), workload);
         }
         Ok(())

@@ -2,15 +2,16 @@
 
 mod local_application;
 
-use std::{borrow::Cow, path::PathBuf, time::Duration};
+use std::{borrow::Cow, path::PathBuf, sync::Arc, time::Duration};
 
-use anyhow::Context;
+use anyhow::{Context, bail};
 use tailfold_audit::StateReport;
 use tailfold_protocol::{
     DeploymentId, Timestamp,
     codec::decode_sequence,
     deployment::{Deployment, GuestLimits},
     effect::Effect,
+    fault::FaultKind,
     records::{AppendRecord, KeyedOutput, OutputRecord},
     release::ReleaseOptions,
     step::StepOutput,
@@ -29,6 +30,7 @@ use crate::{
     progress::create_byte_bar,
     record_printer::{PrinterArguments, RecordPrinter},
     record_reader::{RecordFormat, RecordReader},
+    table_arguments::TableArguments,
     time::TimezoneArguments,
 };
 
@@ -75,6 +77,8 @@ pub struct Arguments {
     #[arg(long, value_name = "APP")]
     send_to: Vec<String>,
     #[command(flatten)]
+    tables: TableArguments,
+    #[command(flatten)]
     timezone: TimezoneArguments,
     #[command(flatten)]
     printer: PrinterArguments,
@@ -103,6 +107,11 @@ impl FoldObserver for Reporter {
         for (index, output) in (0..).zip(decode_sequence::<StepOutput<'_>>(input.outputs)) {
             let (offset, StepOutput { timer_id, body, .. }) =
                 (position.output_tail + index, output?);
+            if let Some((FaultKind::Table, reason)) = body.find_fault() {
+                bail!(
+                    "input {input_offset} of {key:?} would pause its workload: {reason}; pass --table NAME=FILE"
+                );
+            }
             if has_default_key {
                 self.printer.write_output(&OutputRecord {
                     offset,
@@ -220,7 +229,12 @@ pub fn run_command(arguments: Arguments) -> anyhow::Result<()> {
         max_gas: 0,
         unflushed_bytes: 0,
     };
-    let mut application = LocalApplication::new(program, start_time, reporter);
+    let mut application = LocalApplication::new(
+        program,
+        Arc::new(arguments.tables.load_tables()?),
+        start_time,
+        reporter,
+    );
     default_key.iter().try_for_each(|key| application.create_workload(key))?;
     fold_records(&arguments, &mut application, start_time)
         .and(application.observer.printer.flush_lines())?;
