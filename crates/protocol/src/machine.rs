@@ -144,6 +144,12 @@ pub type Job = Box<dyn FnOnce() + Send>;
 pub trait Executor: Send + Sync {
     fn spawn(&self, class: JobClass, job: Job);
 
+    /// Returns whether the running job should leave its next I/O to a new job. The simulator thereby
+    /// interleaves what threads do concurrently.
+    fn should_yield(&self) -> bool {
+        false
+    }
+
     /// Returns a waker that schedules a `poll` of this executor's event loop.
     fn get_waker(&self) -> std::task::Waker;
 }

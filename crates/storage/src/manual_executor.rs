@@ -26,11 +26,17 @@ impl Wake for WakeFlag {
 pub struct ManualExecutor {
     jobs: Mutex<VecDeque<(JobClass, Job)>>,
     wake_flag: Arc<WakeFlag>,
+    should_yield: AtomicBool,
 }
 
 impl ManualExecutor {
     pub fn new() -> Arc<Self> {
         Arc::default()
+    }
+
+    /// Sets the result of [`Executor::should_yield`].
+    pub fn set_yielding(&self, should_yield: bool) {
+        self.should_yield.store(should_yield, Ordering::Relaxed);
     }
 
     /// Removes the oldest queued job without running it.
@@ -58,6 +64,10 @@ impl ManualExecutor {
 impl Executor for ManualExecutor {
     fn spawn(&self, class: JobClass, job: Job) {
         self.jobs.lock().push_back((class, job));
+    }
+
+    fn should_yield(&self) -> bool {
+        self.should_yield.load(Ordering::Relaxed)
     }
 
     fn get_waker(&self) -> Waker {

@@ -274,6 +274,9 @@ impl Lane {
                 replica.unpin_wal(&self.state.info, &mut self.state.peers, index);
             }
         }
+        for group in self.state.info.node.wal.list_groups_to_rewrite() {
+            self.replicas.get_mut(&group).into_iter().for_each(Replica::rewrite_wal_entries);
+        }
         self.export_readiness();
         self.charge_memory();
         self.export_backup_metrics();

@@ -13,6 +13,7 @@ use std::{
 use parking_lot::Mutex;
 use tailfold_protocol::{
     Digest, GroupId, MonotonicTime, Role, cluster::ClusterMap, replication::GroupReport,
+    version::FormatVersion,
 };
 use tailfold_storage::{Storage, fs::FileSystem, wal::Wal};
 
@@ -151,6 +152,10 @@ impl NodeState {
 
     /// Reports that a restart would recover `map`.
     pub fn record_stored_map(&self, map: &ClusterMap) {
+        // An earlier release cannot decode this map, so it never opens the WAL again.
+        if map.active_version >= FormatVersion::V5 {
+            self.wal.allow_concurrent_writes();
+        }
         self.stored_application_count.store(map.applications.len(), Ordering::Relaxed);
         self.lane_wakers.iter().for_each(Waker::wake_by_ref);
     }
@@ -231,10 +236,10 @@ impl NodeState {
     }
 
     pub fn is_wal_out_of_space(&self) -> bool {
-        self.is_wal_out_of_space.load(Ordering::Relaxed) || self.wal.is_overflow_missing()
+        self.is_wal_out_of_space.load(Ordering::Relaxed) || self.wal.is_reserve_short()
     }
 
     pub fn is_disk_full(&self) -> bool {
-        self.is_disk_full.load(Ordering::Relaxed) || self.wal.is_overflow_missing()
+        self.is_disk_full.load(Ordering::Relaxed) || self.wal.is_reserve_short()
     }
 }

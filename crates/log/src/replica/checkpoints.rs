@@ -49,6 +49,8 @@ pub struct Checkpoints {
     released_index: LogIndex,
     /// The applied index while the replica pins the WAL, and the tick from which a rewrite is timed.
     stalled_since: Option<(LogIndex, u64)>,
+    /// The first tick at which a full disk can cause another rewrite.
+    next_rewrite_tick: u64,
     /// Why an entry failed to apply. The service's state is unusable while this is set.
     apply_failure: Option<String>,
     /// What the replica cannot decode. It keeps its log and its vote, and applies nothing until the
@@ -77,6 +79,7 @@ impl Checkpoints {
             needs_seal_entry: false,
             released_index: LogIndex(0),
             stalled_since: None,
+            next_rewrite_tick: 0,
             apply_failure: None,
             decode_failure,
             installing: None,
@@ -188,6 +191,14 @@ impl Checkpoints {
             && !lane.node.is_disk_full()
         {
             self.stalled_since = Some((applied_index, self.tick_count));
+            raft.rewrite_entries_after(self.released_index);
+        }
+    }
+
+    /// Moves the entries to the end of a WAL that is out of space, unless that may be in progress.
+    pub fn rewrite_entries(&mut self, raft: &mut RaftNode) {
+        if self.tick_count >= self.next_rewrite_tick {
+            self.next_rewrite_tick = self.tick_count + REWRITE_DELAY_TICKS;
             raft.rewrite_entries_after(self.released_index);
         }
     }

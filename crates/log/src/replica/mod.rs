@@ -577,6 +577,10 @@ impl Replica {
         Ok(())
     }
 
+    pub fn rewrite_wal_entries(&mut self) {
+        self.checkpoints.rewrite_entries(&mut self.raft);
+    }
+
     /// Lets the WAL drop its oldest file, which holds this group's entries up to `index`.
     pub fn unpin_wal(&mut self, lane: &LaneInfo, peers: &mut Peers, index: LogIndex) {
         self.checkpoints.unpin_wal(&mut self.raft, lane, peers, index);

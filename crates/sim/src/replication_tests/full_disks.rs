@@ -204,9 +204,8 @@ fn an_idle_cluster_without_a_backup_keeps_the_reserve_of_a_full_disk() {
     require_read_after_idle_period(false).unwrap();
 }
 
-/// Known issue: each batch of the backup needs an entry, which no full disk delays.
+/// Each batch of the backup needs an entry, which no full disk delays.
 #[test]
-#[should_panic(expected = "the shard answers no read")]
 fn the_backup_leaves_the_reserve_of_a_full_disk_to_elections() {
     require_read_after_idle_period(true).unwrap();
 }

@@ -318,6 +318,11 @@ impl World {
             return self.scheduler.schedule_task(disk.idle_at, id, Task::RunJob(job));
         }
         host.disk.take_io_counts();
+        // A yield lets a later WAL write persist first. It would distort a disk with a set speed.
+        let has_set_speed = host.limited_disk.is_some() || !host.added_write_latency.is_zero();
+        let process = host.process.as_ref().expect("the process runs");
+        let should_yield = !has_set_speed && self.step_count.is_multiple_of(4);
+        process.event_loops[id.lane].executor.set_yielding(should_yield);
         job();
         if let Some(disk) = &mut host.limited_disk {
             let (size_bytes, operation_count) = host.disk.take_io_counts();

@@ -37,6 +37,8 @@ struct Faults {
     /// The reported free space. A write that would grow a file by more fails.
     available_bytes: Option<u64>,
     fail_sync: bool,
+    /// The limit on the writes and syncs of the whole process, like that of a cloud disk.
+    max_iops: Option<NonZero<u32>>,
 }
 
 /// A stall starts whenever the Unix time plus `phase_ms` is a multiple of `period_ms`.
@@ -74,11 +76,17 @@ impl Faults {
 struct FaultyFileSystem {
     fault_path: PathBuf,
     cache: Arc<Mutex<Option<(Instant, Faults)>>>,
+    /// The earliest start of the next operation under `max_iops`.
+    next_operation_at: Arc<Mutex<Instant>>,
 }
 
 impl FaultyFileSystem {
     fn new(fault_path: PathBuf) -> Self {
-        Self { fault_path, cache: Arc::default() }
+        Self {
+            fault_path,
+            cache: Arc::default(),
+            next_operation_at: Arc::new(Instant::now().into()),
+        }
     }
 
     fn get_faults(&self) -> Faults {
@@ -89,6 +97,15 @@ impl FaultyFileSystem {
             (Instant::now(), serde_json::from_slice(&content).unwrap_or_default())
         };
         cache.get_or_insert_with(load_faults).1
+    }
+
+    fn wait_for_operation(&self, faults: Faults) {
+        let Some(max_iops) = faults.max_iops else { return };
+        let (mut next_operation_at, now) = (self.next_operation_at.lock(), Instant::now());
+        let start = now.max(*next_operation_at);
+        *next_operation_at = start + Duration::from_secs(1) / max_iops.get();
+        drop(next_operation_at);
+        std::thread::sleep(start - now);
     }
 
     fn wrap_file(&self, file: Arc<dyn File>, mode: WriteMode) -> Arc<dyn File> {
@@ -141,6 +158,19 @@ struct FaultyFile {
     mode: WriteMode,
 }
 
+impl FaultyFile {
+    fn check_space(&self, faults: Faults, size_bytes: u64) -> io::Result<()> {
+        match faults.available_bytes {
+            Some(available_bytes)
+                if size_bytes.saturating_sub(self.get_size_bytes()?) > available_bytes =>
+            {
+                Err(ErrorKind::StorageFull.into())
+            }
+            _ => Ok(()),
+        }
+    }
+}
+
 impl File for FaultyFile {
     fn read_exact_at(&self, buffer: &mut [u8], offset: u64) -> io::Result<()> {
         self.file.read_exact_at(buffer, offset)
@@ -148,12 +178,8 @@ impl File for FaultyFile {
 
     fn write_all_at(&self, buffer: &[u8], offset: u64) -> io::Result<()> {
         let faults = self.file_system.get_faults();
-        if let Some(available_bytes) = faults.available_bytes
-            && (offset + buffer.len() as u64).saturating_sub(self.get_size_bytes()?)
-                > available_bytes
-        {
-            return Err(ErrorKind::StorageFull.into());
-        }
+        self.check_space(faults, offset + buffer.len() as u64)?;
+        self.file_system.wait_for_operation(faults);
         if self.mode == WriteMode::DirectSynchronous {
             faults.apply_to_sync()?;
         }
@@ -161,8 +187,15 @@ impl File for FaultyFile {
     }
 
     fn sync(&self) -> io::Result<()> {
-        self.file_system.get_faults().apply_to_sync()?;
+        let faults = self.file_system.get_faults();
+        self.file_system.wait_for_operation(faults);
+        faults.apply_to_sync()?;
         self.file.sync()
+    }
+
+    fn allocate_space(&self, size_bytes: u64) -> io::Result<()> {
+        self.check_space(self.file_system.get_faults(), size_bytes)?;
+        self.file.allocate_space(size_bytes)
     }
 
     fn get_size_bytes(&self) -> io::Result<u64> {

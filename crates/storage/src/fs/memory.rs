@@ -387,7 +387,10 @@ impl File for MemoryFile {
         if self.file_system.0.lock().is_allocation_disabled {
             return Err(ErrorKind::Unsupported.into());
         }
-        self.write_all_at(&super::AlignedBuffer::new_zeroed(size_bytes as usize), 0)
+        let (file_system, inode) = (self.file_system.clone(), self.inode.clone());
+        let offset = self.get_size_bytes()?;
+        Self { file_system, inode, mode: WriteMode::Buffered }
+            .write_all_at(&vec![0; size_bytes.saturating_sub(offset) as usize], offset)
     }
 
     fn sync(&self) -> io::Result<()> {

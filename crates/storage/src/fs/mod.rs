@@ -56,7 +56,7 @@ pub trait File: Send + Sync {
     fn sync(&self) -> io::Result<()>;
     fn get_size_bytes(&self) -> io::Result<u64>;
 
-    /// Reserves the space of a new file without writing it. It reads as zeros. Fails with
+    /// Extends the file to `size_bytes` without writing the new space, which reads as zeros. Fails with
     /// `Unsupported` where the file system cannot do so.
     fn allocate_space(&self, _size_bytes: u64) -> io::Result<()> {
         Err(io::ErrorKind::Unsupported.into())

@@ -1,250 +1,190 @@
-//! Group commit: the job that turns the queued batches into durable frames.
+//! Group commit: the jobs that turn the queued batches into durable frames.
+//!
+//! Each job writes one frame at a time. A job ends only if no batch is queued, if the disk is full,
+//! or if the next frame waits for one that another job writes, which then continues.
 
-use std::{collections::VecDeque, io::ErrorKind, sync::atomic::Ordering, task::Waker};
+use std::{
+    collections::VecDeque,
+    sync::{Arc, atomic::Ordering},
+    task::Waker,
+};
+
+use tailfold_protocol::machine::{Executor, JobClass};
 
 use super::{
-    Record, Shared, WalError, attach_path,
-    frame::FrameEncoder,
-    index::{RetainedFile, WalFile},
+    Shared, WalError, attach_path,
+    file::is_disk_full,
+    frame::{SERIAL_FORMAT_VERSION, WAL_FORMAT_VERSION},
+    pipeline::{Batch, FrameWrite, Pipeline, Placement},
 };
-use crate::fs::{AlignedBuffer, BLOCK_SIZE_BYTES};
 
 /// A frame takes no further batch once it has this size.
 const TARGET_FRAME_BYTES: usize = 4 << 20;
-
-/// Kept free after each frame, so that a full disk still admits the empty frame that retires files.
-const RESERVED_BYTES: u64 = BLOCK_SIZE_BYTES as u64;
-
-/// A frame that enters unwritten space is written with this many zeros after it. The next frames
-/// overwrite them, which changes no file system metadata and takes half as long.
-const ZEROED_AHEAD_BYTES: u64 = 256 << 10;
-
-pub(super) struct Batch {
-    pub records: Vec<Record>,
-    pub size_bytes: usize,
-    pub writer_index: usize,
-}
+/// Equals the number of threads for [`JobClass::Commit`]. See `journal/concurrent-wal-writes.md`.
+const MAX_PENDING_FRAME_COUNT: usize = 4;
 
 #[derive(Default)]
 pub(super) struct Queue {
-    /// In ticket order, without the batches of the frame in flight.
+    /// In ticket order, without the batches of the frames in flight.
     pub batches: VecDeque<Batch>,
     pub last_ticket: u64,
     /// By writer index.
     pub wakers: Vec<Waker>,
-    /// Whether a commit job is queued or running.
-    pub is_committing: bool,
+    pub allows_concurrent_writes: bool,
+    /// The commit jobs that are queued or running.
+    pub job_count: usize,
+    /// Whether a job has not yet looked for batches, so that new ones need no other job.
+    has_starting_job: bool,
+    /// Whether the next job writes a frame even without a batch.
+    pub needs_frame: bool,
     pub is_waiting_for_space: bool,
-    /// Whether the last frame has a payload, which a successor frame would prove to be complete.
+    /// A copy of [`Pipeline::is_tail_unsealed`], whose lock a lane must not take.
     pub is_tail_unsealed: bool,
 }
 
-pub(super) struct Committer {
-    next_sequence: u64,
-    /// The file that the next frame starts. It stays selected until that frame is durable.
-    next_file: Option<WalFile>,
-    /// Whether a write of the next frame has failed within its file, as on a full copy-on-write file
-    /// system. That frame can be valid, so the next attempt must overwrite it: recovery refuses two
-    /// frames with one sequence. Its batches stay queued, so recovering it after a crash is harmless.
-    has_failed_frame: bool,
-    /// Whether the last frame has retired an expired file. It needs a successor, because recovery
-    /// would look for that file if the frame were damaged.
-    has_retired_expired_file: bool,
-    encoder: FrameEncoder,
-    frame_counter: metrics::Counter,
-    byte_counter: metrics::Counter,
-}
-
-enum FrameOutcome {
-    Durable,
-    DiskFull,
-}
-
-impl Committer {
-    pub fn new(next_sequence: u64) -> Self {
-        Self {
-            next_sequence,
-            next_file: None,
-            has_failed_frame: false,
-            has_retired_expired_file: false,
-            encoder: FrameEncoder::default(),
-            frame_counter: metrics::counter!("tailfold_wal_frames_total"),
-            byte_counter: metrics::counter!("tailfold_wal_written_bytes_total"),
-        }
-    }
-
-    /// Encodes a frame of `batches` and returns its file and offset.
-    fn encode_frame(&mut self, shared: &Shared, batches: &[Batch]) -> (WalFile, u64) {
-        let records = || batches.iter().flat_map(|batch| &batch.records);
-        if self.next_file.is_none() {
-            self.encoder.begin_frame();
-            records().for_each(|record| self.encoder.push_record(record));
-            let mut index = shared.index.lock();
-            let current = index.files.values().next_back().cloned();
-            let required_bytes = self.encoder.get_padded_size_bytes() + RESERVED_BYTES;
-            let should_roll = index.is_current_file_obsolete()
-                || current.as_ref().is_none_or(|current| {
-                    current.written_bytes + required_bytes > current.file.size_bytes
-                });
-            self.next_file = index.spares.pop_if(|_| should_roll && !self.has_failed_frame);
-            if self.next_file.is_none() {
-                // Without a spare the current file grows, which is slower but needs no waiting.
-                let current = current.expect("recovery leaves a retained file or a spare file");
-                return (current.file, current.written_bytes);
-            }
-            shared.needs_spare.store(true, Ordering::Relaxed);
-        }
-        let hard_states: Vec<_> = shared.index.lock().list_hard_states().collect();
-        self.encoder.begin_frame();
-        hard_states.iter().for_each(|record| self.encoder.push_record(record));
-        records().for_each(|record| self.encoder.push_record(record));
-        (self.next_file.clone().expect("the next file was selected"), 0)
-    }
-
-    fn write_frame(
-        &mut self,
-        shared: &Shared,
-        batches: &[Batch],
-    ) -> Result<FrameOutcome, WalError> {
-        let (mut file, offset) = self.encode_frame(shared, batches);
-        let (first_needed_sequence, is_retiring) = {
-            let index = shared.index.lock();
-            (index.find_first_needed_sequence(), index.can_retire_files())
-        };
-        let first_retained_sequence = first_needed_sequence.unwrap_or(self.next_sequence);
-        self.encoder.finish_frame(shared.salt, self.next_sequence, first_retained_sequence);
-        let end = offset + self.encoder.buffer.len() as u64;
-        let has_zeros = file.zeroed_end.is_some_and(|zeroed_end| end > zeroed_end)
-            && end < file.size_bytes - RESERVED_BYTES
-            && !self.has_failed_frame;
-        if has_zeros {
-            let zeroed_end = (end + ZEROED_AHEAD_BYTES).min(file.size_bytes);
-            self.encoder.buffer.resize((zeroed_end - offset) as usize);
-            file.zeroed_end = Some(zeroed_end);
-        }
-
-        // The reserved block is written first, so a frame that fails to extend its file is never valid.
-        let may_use_reserve = is_retiring && batches.is_empty();
-        let mut result = Ok(());
-        let extends_file =
-            end + RESERVED_BYTES > file.size_bytes && !(may_use_reserve && end <= file.size_bytes);
-        if extends_file {
-            result =
-                file.handle.write_all_at(&AlignedBuffer::new_zeroed(RESERVED_BYTES as usize), end);
-            file.size_bytes = end + RESERVED_BYTES;
-        }
-        match result.and_then(|()| file.handle.write_all_at(&self.encoder.buffer, offset)) {
-            Err(error)
-                if matches!(error.kind(), ErrorKind::StorageFull | ErrorKind::QuotaExceeded) =>
-            {
-                self.has_failed_frame |= !extends_file;
-                return Ok(FrameOutcome::DiskFull);
-            }
-            result => result.map_err(attach_path(&file.path))?,
-        }
-        self.has_failed_frame = false;
-        self.frame_counter.increment(1);
-        self.byte_counter.increment(end - offset);
-
-        let mut index = shared.index.lock();
-        let new_sequence = self.next_file.take().map(|_| self.next_sequence);
-        let file_sequence =
-            new_sequence.or(index.get_current_sequence()).expect("the frame lies in a file");
-        index.files.insert(file_sequence, RetainedFile { file, written_bytes: end });
-        for record in batches.iter().flat_map(|batch| &batch.records) {
-            index.apply_record(record);
-        }
-        self.has_retired_expired_file = is_retiring && index.expired_sequence.is_some();
-        index.retire_files(first_retained_sequence);
-        self.next_sequence += 1;
-        Ok(FrameOutcome::Durable)
-    }
-
-    /// Writes the next frame. On a full disk, first retires files with an empty frame, and then uses
-    /// the overflow file.
-    fn commit_batches(
-        &mut self,
-        shared: &Shared,
-        batches: &[Batch],
-    ) -> Result<FrameOutcome, WalError> {
-        let mut outcome = self.write_frame(shared, batches)?;
-        if matches!(outcome, FrameOutcome::DiskFull) && shared.index.lock().can_retire_files() {
-            self.write_frame(shared, &[])?;
-            outcome = self.write_frame(shared, batches)?;
-        }
-        if matches!(outcome, FrameOutcome::DiskFull) && self.select_overflow_file(shared) {
-            outcome = self.write_frame(shared, batches)?;
-        }
-        Ok(outcome)
-    }
-
-    /// Makes the next frame start the overflow file, if one exists and the failed frame cannot be valid.
-    fn select_overflow_file(&mut self, shared: &Shared) -> bool {
-        let mut index = shared.index.lock();
-        let Some(file) = index.overflow_file.take_if(|_| !self.has_failed_frame) else {
-            return false;
-        };
-        index.has_used_overflow_file = true;
-        shared.is_overflow_missing.store(true, Ordering::Relaxed);
-        if let Some(undersized) = self.next_file.replace(file) {
-            index.add_spare(WalFile { has_retired_frames: true, ..undersized });
-        }
-        true
-    }
-}
-
 impl Queue {
-    fn take_batches(&mut self, batches: &mut Vec<Batch>) {
+    fn get_max_job_count(&self) -> usize {
+        if self.allows_concurrent_writes { MAX_PENDING_FRAME_COUNT } else { 1 }
+    }
+
+    /// Returns whether the caller must call [`spawn_commit_job`].
+    pub fn claim_job(&mut self) -> bool {
+        let should_start = !self.has_starting_job && self.job_count < self.get_max_job_count();
+        self.has_starting_job |= should_start;
+        self.job_count += usize::from(should_start);
+        should_start
+    }
+
+    fn take_batches(&mut self) -> Vec<Batch> {
         // On a full disk one batch may fit where several do not.
         let target_bytes = if self.is_waiting_for_space { 0 } else { TARGET_FRAME_BYTES };
-        let mut size_bytes = 0;
+        let (mut batches, mut size_bytes) = (Vec::new(), 0);
         while let Some(batch) =
             self.batches.pop_front_if(|_| batches.is_empty() || size_bytes < target_bytes)
         {
             size_bytes += batch.size_bytes;
             batches.push(batch);
         }
+        batches
     }
 }
 
-/// Writes frames until the queue is empty, and at least one. The caller has set `is_committing`.
-pub(super) fn run_commit_job(shared: &Shared) {
-    let mut committer = shared.committer.lock();
-    let mut batches = Vec::new();
-    let mut wakers: Vec<(usize, Waker)> = Vec::new();
-    shared.queue.lock().take_batches(&mut batches);
-    loop {
-        let outcome = committer.commit_batches(shared, &batches);
-        let mut queue = shared.queue.lock();
-        match outcome {
-            Err(error) => {
-                // `is_committing` stays set, so nothing is written after a failure.
-                shared.failure.get_or_init(|| error);
-                return queue.wakers.iter().for_each(Waker::wake_by_ref);
-            }
-            Ok(FrameOutcome::DiskFull) => {
-                queue.is_waiting_for_space = true;
-                queue.is_committing = false;
-                return batches.into_iter().rev().for_each(|batch| queue.batches.push_front(batch));
-            }
-            Ok(FrameOutcome::Durable) => {}
+pub(super) fn spawn_commit_job(shared: &Arc<Shared>, executor: &Arc<dyn Executor>) {
+    spawn_job_with_write(shared, executor, None);
+}
+
+fn spawn_job_with_write(
+    shared: &Arc<Shared>,
+    executor: &Arc<dyn Executor>,
+    write: Option<FrameWrite>,
+) {
+    let (shared, job_executor) = (shared.clone(), executor.clone());
+    let job = move || {
+        if let Err(error) = run_commit_job(&shared, &job_executor, write) {
+            shared.failure.get_or_init(|| error);
+            shared.queue.lock().wakers.iter().for_each(Waker::wake_by_ref);
         }
-        queue.is_tail_unsealed = !batches.is_empty() || committer.has_retired_expired_file;
-        queue.is_waiting_for_space &= !queue.batches.is_empty();
-        queue.is_committing = !queue.batches.is_empty();
-        shared.durable_ticket.fetch_add(batches.len() as u64, Ordering::Release);
-        for Batch { writer_index, .. } in &batches {
-            if wakers.iter().all(|(index, _)| index != writer_index) {
-                wakers.push((*writer_index, queue.wakers[*writer_index].clone()));
-            }
-        }
-        let should_continue = queue.is_committing;
-        drop(queue);
-        wakers.drain(..).for_each(|(_, waker)| waker.wake());
-        batches.clear();
-        if !should_continue {
-            return;
-        }
-        shared.queue.lock().take_batches(&mut batches);
+    };
+    executor.spawn(JobClass::Commit, Box::new(job));
+}
+
+/// A job that has yielded continues with its `write`.
+fn run_commit_job(
+    shared: &Arc<Shared>,
+    executor: &Arc<dyn Executor>,
+    write: Option<FrameWrite>,
+) -> Result<(), WalError> {
+    if write.is_none() {
+        shared.queue.lock().has_starting_job = false;
     }
+    if let Some(write) = write
+        && !write_frame(shared, write)?
+    {
+        return Ok(());
+    }
+    while let Some(write) = begin_write(shared)? {
+        if executor.should_yield() {
+            spawn_job_with_write(shared, executor, Some(write));
+            break;
+        }
+        if !write_frame(shared, write)? {
+            break;
+        }
+    }
+    Ok(())
+}
+
+/// Returns the next write, or ends the calling job.
+fn begin_write(shared: &Shared) -> Result<Option<FrameWrite>, WalError> {
+    let mut pipeline = shared.pipeline.lock();
+    if let Some(error) = shared.failure.get() {
+        return Err(error.clone());
+    }
+    if let Some(write) = pipeline.take_failed_write() {
+        return Ok(Some(write));
+    }
+    let mut queue = shared.queue.lock();
+    let has_work = std::mem::take(&mut queue.needs_frame) || !queue.batches.is_empty();
+    if !has_work || !pipeline.accepts_frame(queue.get_max_job_count()) {
+        queue.is_waiting_for_space &= has_work || !pipeline.is_empty();
+        queue.job_count -= 1;
+        return Ok(None);
+    }
+    let version =
+        if queue.allows_concurrent_writes { WAL_FORMAT_VERSION } else { SERIAL_FORMAT_VERSION };
+    let mut batches = queue.take_batches();
+    drop(queue);
+    let mut placement = pipeline.place_frame(shared, &mut batches, version)?;
+    if matches!(placement, Placement::DiskFull) && shared.index.lock().can_retire_files() {
+        placement = pipeline.place_frame(shared, &mut Vec::new(), version)?;
+    }
+    let mut queue = shared.queue.lock();
+    batches.into_iter().rev().for_each(|batch| queue.batches.push_front(batch));
+    if let Placement::Placed(write) = placement {
+        return Ok(Some(write));
+    }
+    queue.is_waiting_for_space |= matches!(placement, Placement::DiskFull);
+    queue.job_count -= 1;
+    Ok(None)
+}
+
+/// Returns false, and ends the calling job, if the disk is full.
+fn write_frame(shared: &Shared, mut write: FrameWrite) -> Result<bool, WalError> {
+    let frame = write.encoder.finish_frame(write.label);
+    match write.file.handle.write_all_at(frame, write.offset) {
+        Err(error) if is_disk_full(&error) => {
+            let mut pipeline = shared.pipeline.lock();
+            pipeline.record_full_disk(write);
+            let mut queue = shared.queue.lock();
+            queue.is_waiting_for_space = true;
+            queue.job_count -= 1;
+            return Ok(false);
+        }
+        result => result.map_err(attach_path(&write.file.path))?,
+    }
+    let mut pipeline = shared.pipeline.lock();
+    let batches = pipeline.record_durable_write(shared, write);
+    let wakers = acknowledge_batches(shared, &pipeline, &batches);
+    drop(pipeline);
+    wakers.into_iter().for_each(|(_, waker)| waker.wake());
+    Ok(true)
+}
+
+/// Publishes the tickets of `batches`, and returns the waker of each writer among them. The caller's
+/// lock of `pipeline` keeps the tickets in order.
+fn acknowledge_batches(
+    shared: &Shared,
+    pipeline: &Pipeline,
+    batches: &[Batch],
+) -> Vec<(usize, Waker)> {
+    let mut queue = shared.queue.lock();
+    queue.is_tail_unsealed = pipeline.is_tail_unsealed;
+    shared.durable_ticket.fetch_add(batches.len() as u64, Ordering::Release);
+    let mut wakers: Vec<(usize, Waker)> = Vec::new();
+    for Batch { writer_index, .. } in batches {
+        if wakers.iter().all(|(index, _)| index != writer_index) {
+            wakers.push((*writer_index, queue.wakers[*writer_index].clone()));
+        }
+    }
+    wakers
 }

@@ -1,46 +1,11 @@
 //! The in-memory description of the durable frames: the files, and where each group's entries lie.
 
-use std::{
-    collections::{BTreeMap, VecDeque},
-    path::PathBuf,
-    sync::Arc,
-};
+use std::collections::{BTreeMap, VecDeque};
 
 use bytes::Bytes;
-use tailfold_protocol::{GroupId, LogIndex, MonotonicTime};
+use tailfold_protocol::{GroupId, LogIndex};
 
-use super::{Record, WalError, attach_path};
-use crate::fs::{AlignedBuffer, File};
-
-/// The size of one background read or write. Small enough that a commit never queues behind much
-/// of it in the device.
-pub(super) const BULK_CHUNK_BYTES: u64 = 256 << 10;
-
-#[derive(Clone)]
-pub(super) struct WalFile {
-    pub path: PathBuf,
-    pub handle: Arc<dyn File>,
-    /// A multiple of the block size.
-    pub size_bytes: u64,
-    /// The end of the written space, while the remainder is only allocated and frames zero it ahead
-    /// of themselves.
-    pub zeroed_end: Option<u64>,
-    /// Whether this spare file holds retired frames.
-    pub has_retired_frames: bool,
-    /// When maintenance replaces this spare file. Set by its first check after the retirement.
-    pub replace_at: Option<MonotonicTime>,
-}
-
-impl WalFile {
-    pub fn read_prefix(&self, size_bytes: u64) -> Result<AlignedBuffer, WalError> {
-        let mut buffer = AlignedBuffer::new_zeroed(size_bytes as usize);
-        for (index, chunk) in (0..).zip(buffer.chunks_mut(BULK_CHUNK_BYTES as usize)) {
-            let result = self.handle.read_exact_at(chunk, index * BULK_CHUNK_BYTES);
-            result.map_err(attach_path(&self.path))?;
-        }
-        Ok(buffer)
-    }
-}
+use super::{Record, file::WalFile, spares::SparePool};
 
 #[derive(Clone)]
 pub(super) struct RetainedFile {
@@ -71,17 +36,13 @@ pub(super) struct Index {
     groups: BTreeMap<GroupId, GroupIndex>,
     /// By the sequence of the first frame. The last file is being written.
     pub files: BTreeMap<u64, RetainedFile>,
-    /// Pre-written and retired files, in increasing size.
-    pub spares: Vec<WalFile>,
-    /// Used only for a frame that does not fit on the disk otherwise.
-    pub overflow_file: Option<WalFile>,
-    pub has_used_overflow_file: bool,
+    pub spares: SparePool,
     /// The newest retained file that is known to be damaged.
     pub damaged_sequence: Option<u64>,
     /// The newest retained file that must be retired for its age.
     pub expired_sequence: Option<u64>,
     /// Whether a full disk prevented the replacement of a consumed spare file.
-    pub is_reserve_short: bool,
+    pub lacks_spares: bool,
 }
 
 impl Index {
@@ -145,33 +106,20 @@ impl Index {
         self.find_first_needed_sequence() > self.files.keys().next().copied()
     }
 
-    /// Turns the files before `first_retained_sequence` into spares.
-    pub fn retire_files(&mut self, first_retained_sequence: u64) {
+    /// Turns the files before `first_retained_sequence` into spares. Returns whether it found any.
+    pub fn retire_files(&mut self, first_retained_sequence: u64) -> bool {
+        let file_count = self.files.len();
         while let Some(entry) =
             self.files.first_entry().filter(|entry| *entry.key() < first_retained_sequence)
         {
-            // An expired file is replaced at once, or an idle WAL would reuse it without erasing it.
-            let replace_at =
-                (Some(*entry.key()) <= self.expired_sequence).then_some(MonotonicTime(0));
-            let file = entry.remove().file;
-            self.add_spare(WalFile { has_retired_frames: true, replace_at, ..file });
+            let is_expired = Some(*entry.key()) <= self.expired_sequence;
+            let RetainedFile { mut file, written_bytes } = entry.remove();
+            file.dirty_end = file.dirty_end.max(written_bytes);
+            self.spares.add_file(file, if is_expired { 0 } else { written_bytes });
         }
         self.expired_sequence.take_if(|sequence| *sequence < first_retained_sequence);
         self.damaged_sequence.take_if(|sequence| *sequence < first_retained_sequence);
-    }
-
-    pub fn add_spare(&mut self, file: WalFile) {
-        let position = self.spares.partition_point(|spare| spare.size_bytes < file.size_bytes);
-        self.spares.insert(position, file);
-    }
-
-    /// Makes an unused spare of at least `size_bytes` the overflow file, unless no other file exists.
-    pub fn select_overflow_file(&mut self, size_bytes: u64) {
-        if size_bytes > 0 && self.files.len() + self.spares.len() > 1 {
-            let is_suitable =
-                |spare: &mut WalFile| spare.size_bytes >= size_bytes && !spare.has_retired_frames;
-            self.overflow_file = self.spares.extract_if(.., is_suitable).next();
-        }
+        self.files.len() < file_count
     }
 
     /// Schedules the file for retirement, unless it is already retired.
@@ -203,17 +151,6 @@ impl Index {
         self.files.values().map(|retained| retained.written_bytes).sum()
     }
 
-    /// Returns the mean frame size in the last full file, or 0 if none is retained.
-    pub fn get_mean_frame_bytes(&self) -> u64 {
-        let mut files = self.files.iter().rev();
-        let pair = files.next().zip(files.next());
-        pair.map_or(0, |((end, _), (start, file))| file.written_bytes / (end - start))
-    }
-
-    pub fn get_spare_bytes(&self) -> u64 {
-        self.spares.iter().map(|spare| spare.size_bytes).sum()
-    }
-
     pub fn list_groups_to_checkpoint(&self, max_retained_bytes: u64) -> Vec<(GroupId, LogIndex)> {
         let Some(oldest_sequence) = self.find_first_needed_sequence() else { return Vec::new() };
         let needed_bytes: u64 =
@@ -235,6 +172,24 @@ impl Index {
         groups
             .filter_map(|(group, index)| Some((*group, find_last_pinned_index(&index.runs)?)))
             .collect()
+    }
+
+    /// Returns the groups with entries before the current file, if a copy of all their entries takes
+    /// at most half of one file's free space, and half of the space that it frees.
+    pub fn list_groups_to_rewrite(&self) -> Vec<GroupId> {
+        let Some((current_sequence, current)) = self.files.last_key_value() else {
+            return Vec::new();
+        };
+        let pinning_groups = self.groups.iter().filter(|(_, group)| {
+            group.runs.front().is_some_and(|run| run.file_sequence < *current_sequence)
+        });
+        let runs = pinning_groups.clone().flat_map(|(_, group)| &group.runs);
+        let live_bytes: u64 = runs.map(|run| run.size_bytes).sum();
+        let freed_bytes = self.get_retained_bytes() - current.file.size_bytes;
+        let spare_bytes = self.spares.list_files().next_back().map_or(0, |file| file.size_bytes);
+        let free_bytes = spare_bytes.max(current.file.size_bytes - current.written_bytes);
+        let is_useful = 2 * live_bytes <= freed_bytes.min(free_bytes);
+        pinning_groups.filter(|_| is_useful).map(|(group, _)| *group).collect()
     }
 
     /// Extrapolates from at most 16 evenly spaced runs of each group.

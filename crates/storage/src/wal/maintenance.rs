@@ -1,8 +1,7 @@
-//! Background work: keeping a reserve of pre-written files, and scrubbing the retained ones.
+//! Background work: creating and erasing spare files, and scrubbing the retained ones.
 
 use std::{
-    io::{self, ErrorKind},
-    path::{Path, PathBuf},
+    ops::Range,
     sync::{Arc, atomic::Ordering},
     time::Duration,
 };
@@ -14,29 +13,27 @@ use tailfold_protocol::{
 
 use super::{
     Shared, WalConfig, WalError, attach_path,
+    file::{WalFile, is_disk_full, write_zeros},
     frame::decode_frames,
-    index::{BULK_CHUNK_BYTES, Index, WalFile},
+    index::Index,
     recovery::get_file_path,
 };
-use crate::fs::{AlignedBuffer, BLOCK_SIZE_BYTES, FileSystem, WriteMode};
+use crate::fs::BLOCK_SIZE_BYTES;
 
-/// From this mean frame size a new file is allocated and not zeroed. Zeros would double the write
-/// volume just when the disk is busiest, and save little on such frames; see `journal/wal.md`.
-const MIN_FRAME_BYTES_WITHOUT_ZEROS: u64 = 128 << 10;
-/// The same for the log's growth in bytes per second, because a disk with a low latency can have
-/// small frames and little bandwidth; see `journal/degraded-nodes.md`.
+/// From this growth of the log in bytes per second, a new file is allocated and not pre-written. Zeros
+/// would double the write volume just when the disk is busiest; see `journal/wal.md`.
 const MIN_GROWTH_RATE_WITHOUT_ZEROS: f64 = 16e6;
 const MIN_GROWTH_SAMPLE_INTERVAL: Duration = Duration::from_millis(100);
 
-/// The number of spare files that make up the reserve.
-const RESERVE_FILE_COUNT: usize = 2;
-/// A spare file that is not reused for this long is replaced by an empty one, so that its inputs do
+/// The number of spare files beside the reserve.
+const MIN_SPARE_COUNT: usize = 2;
+/// A spare file that is not reused for this long is overwritten with zeros, so that its inputs do
 /// not outlive the audit horizon, and a retained file expires. Far above the time in which a busy node
 /// reuses its files.
 pub(super) const MAX_RETIRED_FRAME_AGE: Duration = Duration::from_secs(3600);
 /// The same for the files that a start finds, whose frames have an unknown age.
 const MAX_RECOVERED_FRAME_AGE: Duration = Duration::from_secs(300);
-/// A frame can wait for two expiries, a checkpoint and a replacement.
+/// A frame can wait for two expiries, a checkpoint and an erasure.
 const ERASURE_PERIODS_PER_HORIZON: u32 = 8;
 
 #[derive(Default)]
@@ -102,97 +99,75 @@ impl Schedule {
 }
 
 enum PoolChange {
-    Create {
-        size_bytes: u64,
-    },
-    CreateOverflow,
-    /// Creates a spare of `size_bytes`, and only then deletes the one at `path`.
-    Replace {
-        path: PathBuf,
-        size_bytes: u64,
-    },
+    Create { size_bytes: u64 },
+    CreateReserve,
     Delete(WalFile),
 }
 
-/// Files grow with the retained data, so that an idle node stays small and a busy one has a
-/// reserve that lasts while the next file is written.
-fn plan_pool_change(
-    config: &WalConfig,
-    index: &mut Index,
-    now: MonotonicTime,
-    erasure_period: Duration,
-) -> Option<PoolChange> {
+/// Files grow with the retained data, so that an idle node stays small and a busy one has spares
+/// that last while the next file is created.
+fn plan_pool_change(config: &WalConfig, index: &mut Index) -> Option<PoolChange> {
     let size_bytes = (index.get_retained_bytes() / 2)
         .min(config.max_file_size_bytes)
         .max(config.min_file_size_bytes)
         .next_multiple_of(BLOCK_SIZE_BYTES as u64);
-    let spare_bytes = index.get_spare_bytes();
-    if index.spares.len() < RESERVE_FILE_COUNT || spare_bytes < size_bytes {
+    let sizes_bytes = || index.spares.list_ordinary_sizes();
+    let spare_count = sizes_bytes().count();
+    if spare_count < MIN_SPARE_COUNT || sizes_bytes().sum::<u64>() < size_bytes {
         return Some(PoolChange::Create { size_bytes });
     }
-    index.is_reserve_short = false;
-    let has_excess = index.spares.len() > RESERVE_FILE_COUNT
-        && spare_bytes - index.spares[0].size_bytes > config.max_retained_bytes.max(size_bytes);
+    let has_excess = spare_count > MIN_SPARE_COUNT
+        && sizes_bytes().skip(1).sum::<u64>() > config.max_retained_bytes.max(size_bytes);
+    index.lacks_spares = false;
     if has_excess {
-        return Some(PoolChange::Delete(index.spares.remove(0)));
+        return index.spares.take_smallest_ordinary_file().map(PoolChange::Delete);
     }
-    let mut used_spares = index.spares.iter_mut().filter(|spare| spare.has_retired_frames);
-    let replacement = used_spares.find_map(|spare| {
-        let latest = now + erasure_period;
-        spare.replace_at = Some(spare.replace_at.map_or(latest, |time| time.min(latest)));
-        // A replacement that lacks space is attempted again after the same time.
-        spare.replace_at.take_if(|replace_at| now >= *replace_at)?;
-        Some(PoolChange::Replace { path: spare.path.clone(), size_bytes: spare.size_bytes })
-    });
-    replacement.or_else(|| plan_overflow_file(config, index))
-}
-
-fn plan_overflow_file(config: &WalConfig, index: &Index) -> Option<PoolChange> {
-    (index.overflow_file.is_none() && config.overflow_file_size_bytes > 0)
-        .then_some(PoolChange::CreateOverflow)
+    index.spares.is_reserve_short().then_some(PoolChange::CreateReserve)
 }
 
 /// Runs before the first write, so that a node that starts on a full disk reports it at once. Blocks.
-pub(super) fn create_missing_overflow_file(shared: &Shared) -> Result<(), WalError> {
-    let Some(change) = plan_overflow_file(&shared.config, &shared.index.lock()) else {
-        return Ok(());
-    };
-    shared.is_overflow_missing.store(true, Ordering::Relaxed);
-    let file_number = shared.schedule.lock().allocate_file_number();
-    apply_pool_change(shared, change, file_number)?;
-    // Without space for any file, the previous process has probably used it.
-    shared.index.lock().has_used_overflow_file = shared.is_overflow_missing.load(Ordering::Relaxed);
+pub(super) fn create_reserve(shared: &Shared) -> Result<(), WalError> {
+    while shared.index.lock().spares.is_reserve_short()
+        && apply_pool_change(shared, PoolChange::CreateReserve)?
+    {}
     Ok(())
-}
-
-/// A new file leaves at least its own size to other writers.
-fn has_space_for_file(size_bytes: u64, available_bytes: u64) -> bool {
-    2 * size_bytes <= available_bytes
 }
 
 pub(super) fn start_due_jobs(shared: &Arc<Shared>, executor: &dyn Executor, now: MonotonicTime) {
     let mut schedule = shared.schedule.lock();
-    schedule.sample_growth(now, shared.index.lock().get_written_bytes());
-    if !schedule.is_adjusting_pool {
-        shared.needs_spare.store(false, Ordering::Relaxed);
-        let period = schedule.get_erasure_period();
-        let change = plan_pool_change(&shared.config, &mut shared.index.lock(), now, period);
-        if let Some(change) = change {
-            schedule.is_adjusting_pool = true;
-            let (shared, file_number) = (shared.clone(), schedule.allocate_file_number());
-            let job = move || {
-                if let Err(error) = apply_pool_change(&shared, change, file_number) {
-                    shared.failure.get_or_init(|| error);
-                }
-                shared.schedule.lock().is_adjusting_pool = false;
-            };
-            executor.spawn(JobClass::Background, Box::new(job));
-        }
+    shared.has_pool_work.store(false, Ordering::Relaxed);
+    let mut index = shared.index.lock();
+    schedule.sample_growth(now, index.get_written_bytes());
+    if !index.spares.is_reserve_short() {
+        shared.is_reserve_short.store(false, Ordering::Relaxed);
     }
-    let expired_sequence = schedule.take_due_expiry(&shared.index.lock(), now);
-    if let Some(sequence) = expired_sequence {
-        let shared = shared.clone();
-        executor.spawn(JobClass::Maintenance, Box::new(move || expire_file(&shared, sequence)));
+    let change = match schedule.is_adjusting_pool {
+        true => None,
+        false => plan_pool_change(&shared.config, &mut index),
+    };
+    // The first frame of a WAL must find a spare.
+    let erasure = match index.files.is_empty() {
+        true => None,
+        false => index.spares.begin_erasure(now, schedule.get_erasure_period()),
+    };
+    // Before the first batch, a frame would hide an ambiguous tail from the next recovery.
+    if let Some(sequence) = schedule.take_due_expiry(&index, now)
+        && shared.durable_ticket.load(Ordering::Acquire) > 0
+        && index.files.contains_key(&sequence)
+    {
+        index.expired_sequence = Some(sequence);
+    }
+    drop(index);
+    if let Some(change) = change {
+        schedule.is_adjusting_pool = true;
+        spawn_pool_job(shared, executor, move |shared| {
+            let result = apply_pool_change(shared, change);
+            shared.schedule.lock().is_adjusting_pool = false;
+            result
+        });
+    }
+    if let Some((file, range)) = erasure {
+        spawn_pool_job(shared, executor, move |shared| erase_chunk(shared, &file, range));
     }
     let next_scrub_at = now + shared.config.scrub_interval;
     if !schedule.is_scrubbing && now >= *schedule.next_scrub_at.get_or_insert(next_scrub_at) {
@@ -207,111 +182,70 @@ pub(super) fn start_due_jobs(shared: &Arc<Shared>, executor: &dyn Executor, now:
     }
 }
 
-fn apply_pool_change(
-    shared: &Shared,
-    change: PoolChange,
-    file_number: u64,
-) -> Result<(), WalError> {
+/// `job` returns false if the disk lacked space. Otherwise the next job need not wait for a deadline.
+fn spawn_pool_job(
+    shared: &Arc<Shared>,
+    executor: &dyn Executor,
+    job: impl FnOnce(&Shared) -> Result<bool, WalError> + Send + 'static,
+) {
+    let shared = shared.clone();
+    let run_job = move || match job(&shared) {
+        Ok(has_succeeded) => drop(shared.has_pool_work.fetch_or(has_succeeded, Ordering::Relaxed)),
+        Err(error) => drop(shared.failure.get_or_init(|| error)),
+    };
+    executor.spawn(JobClass::Background, Box::new(run_job));
+}
+
+fn erase_chunk(shared: &Shared, file: &WalFile, range: Range<u64>) -> Result<bool, WalError> {
+    let dirty_end = match write_zeros(&*file.handle, range.clone()) {
+        Err(error) if is_disk_full(&error) => range.end,
+        result => result.map(|()| range.start).map_err(attach_path(&file.path))?,
+    };
+    shared.index.lock().spares.end_erasure(&file.path, dirty_end);
+    Ok(dirty_end < range.end)
+}
+
+/// Returns false if the disk has no space for the change.
+fn apply_pool_change(shared: &Shared, change: PoolChange) -> Result<bool, WalError> {
     let (config, file_system) = (&shared.config, &*shared.file_system);
-    let is_overflow = matches!(change, PoolChange::CreateOverflow);
-    let (sizes_bytes, replaced_path) = match change {
-        PoolChange::CreateOverflow => ([config.overflow_file_size_bytes; 2], None),
-        PoolChange::Create { size_bytes } => ([size_bytes, config.min_file_size_bytes], None),
-        PoolChange::Replace { path, size_bytes } => ([size_bytes; 2], Some(path)),
+    let mut schedule = shared.schedule.lock();
+    let path = get_file_path(&config.directory, schedule.allocate_file_number());
+    let needs_zeros = matches!(change, PoolChange::Create { .. }) && !schedule.is_growing_fast;
+    drop(schedule);
+    let sizes_bytes = match &change {
+        PoolChange::CreateReserve => [config.reserve_file_size_bytes; 2],
+        PoolChange::Create { size_bytes } => [*size_bytes, config.min_file_size_bytes],
         PoolChange::Delete(file) => {
-            return file_system.remove_file(&file.path).map_err(attach_path(&file.path));
+            let result = file_system.remove_file(&file.path);
+            return result.map(|()| true).map_err(attach_path(&file.path));
         }
     };
     let available_bytes = file_system
         .get_available_bytes(&config.directory)
         .map_err(attach_path(&config.directory))?;
-    let path = get_file_path(&config.directory, file_number);
-    let size_bytes =
-        sizes_bytes.into_iter().find(|size| has_space_for_file(*size, available_bytes));
-    let is_growing_fast = shared.schedule.lock().is_growing_fast;
-    let needs_zeros = !is_growing_fast
-        && shared.index.lock().get_mean_frame_bytes() < MIN_FRAME_BYTES_WITHOUT_ZEROS;
-    let file = match size_bytes
-        .map(|size_bytes| create_spare_file(file_system, &path, size_bytes, needs_zeros))
-    {
-        Some(Err(error))
-            if matches!(error.kind(), ErrorKind::StorageFull | ErrorKind::QuotaExceeded) =>
-        {
+    // A new file leaves at least its own size to other writers.
+    let size_bytes = sizes_bytes.into_iter().find(|size_bytes| 2 * size_bytes <= available_bytes);
+    let create_file = |size_bytes| WalFile::create(file_system, &path, size_bytes, needs_zeros);
+    let file = match size_bytes.map(create_file) {
+        Some(Err(error)) if is_disk_full(&error) => {
             // A partial file that cannot be removed becomes a spare at the next recovery.
             let _ = file_system.remove_file(&path);
             None
         }
         result => result.transpose().map_err(attach_path(&path))?,
     };
-    let mut index = shared.index.lock();
-    // Spares are created first, and need less space than the overflow file.
-    let can_grow = match size_bytes {
-        Some(_) => file.is_some(),
-        None => has_space_for_file(config.min_file_size_bytes, available_bytes),
-    };
-    // After a use, the next burst would take the reserve, so only another overflow file suffices.
-    if (is_overflow && file.is_some()) || (can_grow && !index.has_used_overflow_file) {
-        shared.is_overflow_missing.store(false, Ordering::Relaxed);
+    // Free space for one file takes as much as that file would, unless the disk has no free inode.
+    let has_space =
+        available_bytes >= config.reserve_file_size_bytes && file.is_some() == size_bytes.is_some();
+    let (mut index, is_created) = (shared.index.lock(), file.is_some());
+    file.into_iter().for_each(|file| index.spares.add_file(file, 0));
+    let is_reserve_short = index.spares.is_reserve_short() && !has_space;
+    shared.is_reserve_short.store(is_reserve_short, Ordering::Relaxed);
+    if matches!(change, PoolChange::Create { .. }) {
+        index.lacks_spares =
+            !is_created && index.spares.list_ordinary_sizes().count() < MIN_SPARE_COUNT;
     }
-    if is_overflow {
-        index.overflow_file = file;
-        return Ok(());
-    }
-    index.is_reserve_short = file.is_none() && index.spares.len() < RESERVE_FILE_COUNT;
-    let Some(file) = file else { return Ok(()) };
-    index.add_spare(file);
-    shared.needs_spare.store(true, Ordering::Relaxed);
-    // The committer can have taken the replaced file meanwhile, and then keeps it.
-    let replaced =
-        index.spares.extract_if(.., |spare| Some(&spare.path) == replaced_path.as_ref()).next();
-    drop(index);
-    replaced.map_or(Ok(()), |file| apply_pool_change(shared, PoolChange::Delete(file), file_number))
-}
-
-/// Creates a durable file. With `needs_zeros`, its frames zero the space ahead of them.
-pub(super) fn create_spare_file(
-    file_system: &dyn FileSystem,
-    path: &Path,
-    size_bytes: u64,
-    needs_zeros: bool,
-) -> io::Result<WalFile> {
-    let size_bytes = size_bytes.next_multiple_of(BLOCK_SIZE_BYTES as u64);
-    let file = file_system.create_file(path, WriteMode::Direct)?;
-    let is_allocated = file.allocate_space(size_bytes).is_ok();
-    if !is_allocated {
-        let zeros = AlignedBuffer::new_zeroed(size_bytes.min(BULK_CHUNK_BYTES) as usize);
-        for offset in (0..size_bytes).step_by(BULK_CHUNK_BYTES as usize) {
-            file.write_all_at(
-                &zeros[..(size_bytes - offset).min(BULK_CHUNK_BYTES) as usize],
-                offset,
-            )?;
-        }
-    }
-    file.sync()?;
-    file_system.sync_directory(path.parent().expect("a WAL file lies in the WAL directory"))?;
-    let handle = file_system.open_file(path, WriteMode::DirectSynchronous)?;
-    Ok(WalFile {
-        path: path.into(),
-        handle,
-        size_bytes,
-        zeroed_end: (needs_zeros && is_allocated).then_some(0),
-        has_retired_frames: false,
-        replace_at: None,
-    })
-}
-
-/// Schedules the file for retirement, if the disk can replace the spare that this takes. Blocks.
-fn expire_file(shared: &Shared, sequence: u64) {
-    let config = &shared.config;
-    let size_bytes = config.max_file_size_bytes.max(config.min_file_size_bytes);
-    let has_space = (shared.file_system.get_available_bytes(&config.directory))
-        .is_ok_and(|available_bytes| has_space_for_file(size_bytes, available_bytes));
-    // Before the first batch, a frame would hide an ambiguous tail from the next recovery.
-    let has_written_batch = shared.durable_ticket.load(Ordering::Acquire) > 0;
-    let mut index = shared.index.lock();
-    if has_space && has_written_batch && index.files.contains_key(&sequence) {
-        index.expired_sequence = index.expired_sequence.max(Some(sequence));
-    }
+    Ok(is_created)
 }
 
 /// Verifies the retained file after `last_sequence`, cyclically, and returns its sequence.

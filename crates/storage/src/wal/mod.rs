@@ -1,24 +1,45 @@
 //! The write-ahead log that all groups of a node share.
 //!
 //! The log is a sequence of checksummed, block-aligned frames in a pool of pre-written files that
-//! are recycled. One frame holds the batches that all lanes submitted during the previous write,
-//! and is made durable by one `O_DIRECT | O_DSYNC` write.
+//! are recycled. One frame holds the batches that all lanes submitted since the previous one, and is
+//! made durable by one `O_DIRECT | O_DSYNC` write. Up to four such writes are in flight.
 //!
 //! # Invariants
 //!
-//! - One frame is in flight at a time, so only the last frame can be torn. An invalid frame that
-//!   has a successor is corruption, and recovery never truncates at it.
-//! - A block that holds a durable frame is not written again until its file is retired.
-//! - The first frame of a file repeats every group's hard state, so only entries pin a file.
-//! - A file is retired only after a durable frame says so, so a missing file is detected.
-//! - A failed write is fatal and never retried. The exception is a full disk, which only delays
-//!   the frame: it is written again in full.
+//! 1. A batch is acknowledged only when its frame and all earlier ones are durable.
+//! 2. Each frame records the prefix that was acknowledged when it was submitted.
+//! 3. The first frame of a file is the only one in flight. It repeats every group's hard state, so
+//!    only entries pin a file.
+//! 4. A frame is written only to allocated space that no other write touches until the file is retired.
+//! 5. A file is retired only after an acknowledged frame says so, so a missing file is detected.
+//! 6. A failed write is fatal and never retried. The exception is a full disk, which only delays
+//!    the frame: it is written again with the same bytes.
+//!
+//! # Recovery
+//!
+//! A crash can keep any subset of the sectors in flight, so a valid frame can follow a torn one.
+//! Recovery returns the frames before the first invalid one, the *gap*.
+//!
+//! - **It loses no acknowledged batch.** By 1, such a batch is in a durable prefix, and by 4 no later
+//!   write tears that prefix.
+//! - **It reports damage.** If any header records a prefix that includes the gap, that frame was durable
+//!   once, and the WAL is corrupt. Damage to a frame that no header covers looks like a torn write, and
+//!   is reported as an ambiguous tail. An idle WAL covers its last frames with an empty one.
+//! - **It returns no frame of an earlier process after a frame of a later one.** The next frame takes the
+//!   gap's sequence, and could end where an old successor starts. So recovery durably zeroes the header
+//!   of every frame after the gap before it returns. By 3, those frames lie in the last retained file,
+//!   which is read in full. A crash during that step leaves the same gap for the next recovery.
+//! - **It finds every file that it needs.** It takes the oldest one from the last frame before the gap. That
+//!   frame is at least as new as any acknowledged one, so by 5 no such file was reused.
 
 mod commit;
+mod file;
 mod frame;
 mod index;
 mod maintenance;
+mod pipeline;
 mod recovery;
+mod spares;
 #[cfg(test)]
 mod tests;
 mod writer;
@@ -39,11 +60,7 @@ use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tailfold_protocol::{GroupId, LogIndex, Term, machine::Executor};
 
-use self::{
-    commit::{Committer, Queue},
-    index::Index,
-    maintenance::Schedule,
-};
+use self::{commit::Queue, index::Index, maintenance::Schedule, pipeline::Pipeline};
 pub use self::{
     frame::WAL_FORMAT_VERSION,
     recovery::{WalFileSummary, WalReport, inspect_wal},
@@ -58,9 +75,9 @@ pub struct WalConfig {
     /// The size of the first files. Later files grow with the retained data.
     pub min_file_size_bytes: u64,
     pub max_file_size_bytes: u64,
-    /// The size of a spare file that is used only after a write has failed on a full disk. It takes the
-    /// entries that are in flight then, and leaves the rest to elections. 0 means no such file.
-    pub overflow_file_size_bytes: u64,
+    /// The size of each of two spare files that are used only on a full disk. They take the entries
+    /// that are in flight then, and leave the rest to elections. 0 means no such files.
+    pub reserve_file_size_bytes: u64,
     /// Past this size [`Wal::list_groups_to_checkpoint`] names the groups that pin the oldest
     /// file. Lowered to a quarter of the usable space on a small disk.
     pub max_retained_bytes: u64,
@@ -74,7 +91,7 @@ impl WalConfig {
             directory: directory.into(),
             min_file_size_bytes: 1 << 20,
             max_file_size_bytes: 64 << 20,
-            overflow_file_size_bytes: 32 << 20,
+            reserve_file_size_bytes: 32 << 20,
             max_retained_bytes: 1 << 30,
             scrub_interval: Duration::from_secs(30),
         }
@@ -135,9 +152,8 @@ pub struct RecoveredGroup {
 #[derive(Debug, Default)]
 pub struct Recovery {
     pub groups: BTreeMap<GroupId, RecoveredGroup>,
-    /// The last frame was invalid and has been dropped. Either it was torn and never acknowledged,
-    /// or it was damaged after its acknowledgement, so the disk alone cannot prove itself current.
-    /// Reported again by each recovery until the next batch is written.
+    /// An invalid frame and its successors have been dropped. Either it was torn and none was
+    /// acknowledged, or it was damaged later, so the disk alone cannot prove itself current.
     pub has_ambiguous_tail: bool,
 }
 
@@ -149,7 +165,7 @@ pub enum WalError {
     #[error("the WAL is corrupt at {path}: {detail}")]
     Corrupt { path: PathBuf, detail: String },
     #[error(
-        "{path} has WAL format version {version}, and this build reads version \
+        "{path} has WAL format version {version}, and this build reads versions up to \
          {WAL_FORMAT_VERSION}; run the release that wrote it"
     )]
     UnsupportedVersion { path: PathBuf, version: u32 },
@@ -160,22 +176,22 @@ fn attach_path(path: &Path) -> impl Fn(io::Error) -> WalError + '_ {
     move |cause| WalError::Io { path: path.into(), cause: Arc::new(cause) }
 }
 
-/// Lock order: `committer`, then `queue` or `index`. Only `committer` is held during I/O.
+/// Lock order: `pipeline` or `schedule`, then `queue` or `index`. Only `pipeline` is held during I/O,
+/// and only while a file grows.
 struct Shared {
     config: WalConfig,
     file_system: Arc<dyn FileSystem>,
     /// In every frame header, so that a payload cannot imitate a frame.
     salt: u64,
-    committer: Mutex<Committer>,
+    pipeline: Mutex<Pipeline>,
     queue: Mutex<Queue>,
     index: Mutex<Index>,
     schedule: Mutex<Schedule>,
     durable_ticket: AtomicU64,
-    /// Set when a spare file was consumed, to start maintenance before its next deadline.
-    needs_spare: AtomicBool,
-    /// Whether the WAL has used its overflow file and not replaced it, or has started without one and
-    /// without space for any file. Changed under the lock of `index`, or during recovery.
-    is_overflow_missing: AtomicBool,
+    /// Set when the spare files have changed, to start maintenance before its next deadline.
+    has_pool_work: AtomicBool,
+    /// Whether the reserve lacks a file, for which the disk has no space. Changed under the lock of `index`.
+    is_reserve_short: AtomicBool,
     failure: OnceLock<WalError>,
 }
 
@@ -220,6 +236,11 @@ impl Wal {
         WalWriter::new(self.0.clone(), executor)
     }
 
+    /// Lets several frames be in flight from now on. Releases up to 0.4 cannot read those frames.
+    pub fn allow_concurrent_writes(&self) {
+        self.0.queue.lock().allows_concurrent_writes = true;
+    }
+
     /// Declares that a durable checkpoint covers the group's entries up to `through_index`. Must
     /// be repeated after each recovery.
     pub fn release(&self, group: GroupId, through_index: LogIndex) {
@@ -237,15 +258,22 @@ impl Wal {
         self.0.index.lock().list_groups_to_checkpoint(self.0.config.max_retained_bytes)
     }
 
-    /// Returns whether a full disk has forced the WAL onto its reserved files. Callers then refuse
+    /// Returns the groups that should submit their unreleased entries again. On a full disk no checkpoint
+    /// succeeds, and that frees the files whose frames are mostly padding or released.
+    pub fn list_groups_to_rewrite(&self) -> Vec<GroupId> {
+        let is_needed = self.is_out_of_space() && !self.0.queue.lock().is_waiting_for_space;
+        if is_needed { self.0.index.lock().list_groups_to_rewrite() } else { Vec::new() }
+    }
+
+    /// Returns whether a full disk has forced the WAL onto its last files. Callers then refuse
     /// new inputs. Once the reserve is used up, batches wait for space.
     pub fn is_out_of_space(&self) -> bool {
-        let is_reserve_short = self.0.index.lock().is_reserve_short;
-        is_reserve_short || self.is_overflow_missing() || self.0.queue.lock().is_waiting_for_space
+        let lacks_spares = self.0.index.lock().lacks_spares;
+        lacks_spares || self.is_reserve_short() || self.0.queue.lock().is_waiting_for_space
     }
 
     /// Returns the most urgent cause of [`Self::is_out_of_space`], and takes no lock.
-    pub fn is_overflow_missing(&self) -> bool {
-        self.0.is_overflow_missing.load(Ordering::Relaxed)
+    pub fn is_reserve_short(&self) -> bool {
+        self.0.is_reserve_short.load(Ordering::Relaxed)
     }
 }

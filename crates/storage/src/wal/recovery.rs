@@ -15,10 +15,11 @@ use tailfold_protocol::GroupId;
 
 use super::{
     Record, RecoveredGroup, Recovery, Shared, WAL_FORMAT_VERSION, WalConfig, WalError, attach_path,
-    commit::Committer,
-    frame::{Frame, Header, decode_frames_after},
-    index::{Index, RetainedFile, WalFile},
-    maintenance::{Schedule, create_missing_overflow_file, create_spare_file},
+    file::{WalFile, write_zeros},
+    frame::{Frame, FrameLabel, Header, SERIAL_FORMAT_VERSION, decode_frames_after},
+    index::{Index, RetainedFile},
+    maintenance::{Schedule, create_reserve},
+    pipeline::Pipeline,
 };
 use crate::fs::{AlignedBuffer, BLOCK_SIZE_BYTES, FileSystem, WriteMode};
 
@@ -46,7 +47,7 @@ pub(super) fn list_wal_files(
 
 struct ScannedFile {
     file: WalFile,
-    first_header: Option<Header>,
+    first_header: Option<FrameLabel>,
     /// The valid frames at the start of the file. Empty for a retired file.
     frames: Vec<Frame>,
 }
@@ -55,27 +56,29 @@ struct ScannedFile {
 struct Scan {
     files: Vec<ScannedFile>,
     salt: Option<u64>,
-    last_valid_header: Option<Header>,
-    /// The highest sequence in any block that starts with a header, and its file.
-    highest_sequence: Option<(u64, PathBuf)>,
+    last_valid_header: Option<FrameLabel>,
+    /// Includes each header of a frame after the last valid one, whether or not its payload is valid.
+    tail_headers: Vec<TailHeader>,
+}
+
+struct TailHeader {
+    label: FrameLabel,
+    file: WalFile,
+    offset: u64,
 }
 
 fn open_wal_file(path: PathBuf, file_system: &dyn FileSystem) -> Result<ScannedFile, WalError> {
     let handle =
         file_system.open_file(&path, WriteMode::DirectSynchronous).map_err(attach_path(&path))?;
     let size_bytes = handle.get_size_bytes().map_err(attach_path(&path))?;
-    let file = WalFile {
-        path,
-        handle,
-        size_bytes: size_bytes - size_bytes % BLOCK_SIZE_BYTES as u64,
-        zeroed_end: None,
-        has_retired_frames: false,
-        replace_at: None,
-    };
-    let first_header =
-        Header::decode(&file.read_prefix(file.size_bytes.min(BLOCK_SIZE_BYTES as u64))?);
+    let size_bytes = size_bytes - size_bytes % BLOCK_SIZE_BYTES as u64;
+    let file = WalFile { path, handle, size_bytes, dirty_end: size_bytes };
+    let first_block = file.read_prefix(size_bytes.min(BLOCK_SIZE_BYTES as u64))?;
+    let first_header = Header::decode(&first_block).map(|header| header.label);
     match first_header {
-        Some(Header { version, .. }) if version != WAL_FORMAT_VERSION => {
+        Some(FrameLabel { version, .. })
+            if !(SERIAL_FORMAT_VERSION..=WAL_FORMAT_VERSION).contains(&version) =>
+        {
             Err(WalError::UnsupportedVersion { path: file.path, version })
         }
         _ => Ok(ScannedFile { file, first_header, frames: Vec::new() }),
@@ -85,8 +88,10 @@ fn open_wal_file(path: PathBuf, file_system: &dyn FileSystem) -> Result<ScannedF
 #[derive(Default)]
 struct FileContent {
     frames: Vec<Frame>,
-    /// The header of each block that starts with one. A header can occur twice.
-    headers: Vec<Header>,
+    /// The offset and the header of each block that starts with one. A header can occur twice.
+    headers: Vec<(u64, FrameLabel)>,
+    /// The end of the last block that has other bytes than zeros.
+    dirty_end: u64,
 }
 
 /// Reads `file` through `window`. A buffer for the whole file would cost more in page faults than
@@ -98,8 +103,14 @@ fn read_file(file: &WalFile, window: &mut AlignedBuffer) -> Result<FileContent, 
         let remaining_bytes = file.size_bytes - offset;
         window.resize(window_bytes.min(remaining_bytes) as usize);
         file.handle.read_exact_at(window, offset).map_err(attach_path(&file.path))?;
-        content.headers.extend(window.chunks(BLOCK_SIZE_BYTES).filter_map(Header::decode));
-        let (mut consumed_bytes, previous) = (0, content.frames.last().map(|frame| frame.header));
+        let block_offsets = (offset..).step_by(BLOCK_SIZE_BYTES);
+        for (offset, block) in block_offsets.zip(window.chunks(BLOCK_SIZE_BYTES)) {
+            content.headers.extend(Header::decode(block).map(|header| (offset, header.label)));
+            if block != [0; BLOCK_SIZE_BYTES] {
+                content.dirty_end = content.dirty_end.max(offset + BLOCK_SIZE_BYTES as u64);
+            }
+        }
+        let (mut consumed_bytes, previous) = (0, content.frames.last().map(|frame| frame.label));
         if is_at_frame {
             for frame in decode_frames_after(previous, window) {
                 consumed_bytes += frame.size_bytes;
@@ -152,7 +163,7 @@ fn scan_directory(directory: &Path, file_system: &dyn FileSystem) -> Result<Scan
         paths.map(|(_, path)| open_wal_file(path, file_system)).collect::<Result<Vec<_>, _>>()?;
     files.sort_by_key(|file| Reverse(file.first_header.map(|header| header.sequence)));
     let salt = files.first().and_then(|file| Some(file.first_header?.salt));
-    let (mut last_valid_header, mut highest_sequence) = (None::<Header>, None);
+    let (mut last_valid_header, mut tail_headers) = (None::<FrameLabel>, Vec::new());
     let contents = prefetch_files(&files);
     for (ScannedFile { file, first_header, frames }, content) in files.iter_mut().zip(contents) {
         if let Some(first) = first_header {
@@ -165,20 +176,32 @@ fn scan_directory(directory: &Path, file_system: &dyn FileSystem) -> Result<Scan
             }
         }
         let content = content.unwrap_or_else(|| read_file(file, &mut Default::default()))?;
-        *frames = content.frames;
-        last_valid_header = last_valid_header.or(frames.last().map(|frame| frame.header));
-        let headers = content.headers.iter();
-        let own_headers = headers.filter(|header| salt.is_none_or(|salt| header.salt == salt));
-        let sequence = own_headers.map(|header| header.sequence).max();
-        highest_sequence =
-            highest_sequence.max(sequence.map(|sequence| (sequence, file.path.clone())));
+        (*frames, file.dirty_end) = (content.frames, content.dirty_end);
+        last_valid_header = last_valid_header.or(frames.last().map(|frame| frame.label));
+        let last_sequence = last_valid_header.map_or(0, |last| last.sequence);
+        let headers = content.headers.into_iter().filter(|(_, label)| {
+            salt.is_none_or(|salt| label.salt == salt) && label.sequence > last_sequence
+        });
+        tail_headers.extend(headers.map(|(offset, label)| TailHeader {
+            label,
+            file: file.clone(),
+            offset,
+        }));
     }
     files.reverse();
-    Ok(Scan { files, salt, last_valid_header, highest_sequence })
+    Ok(Scan { files, salt, last_valid_header, tail_headers })
+}
+
+struct Replay {
+    index: Index,
+    recovery: Recovery,
+    next_sequence: u64,
+    /// The frames that follow the gap at `next_sequence`.
+    orphans: Vec<TailHeader>,
 }
 
 /// Checks that the retained frames form one sequence, and applies them.
-fn replay_frames(directory: &Path, scan: Scan) -> Result<(Index, Recovery, u64), WalError> {
+fn replay_frames(directory: &Path, scan: Scan) -> Result<Replay, WalError> {
     let first_retained_sequence =
         scan.last_valid_header.map_or(1, |header| header.first_retained_sequence);
     let mut next_sequence = first_retained_sequence;
@@ -190,15 +213,13 @@ fn replay_frames(directory: &Path, scan: Scan) -> Result<(Index, Recovery, u64),
             "frame {expected} is missing or damaged, but the later frame {later} exists"
         ),
     };
-    for ScannedFile { file, first_header, frames } in scan.files {
-        let file_sequence = frames.first().map(|frame| frame.header.sequence);
+    for ScannedFile { file, frames, .. } in scan.files {
+        let file_sequence = frames.first().map(|frame| frame.label.sequence);
         let Some(file_sequence) =
             file_sequence.filter(|sequence| *sequence >= first_retained_sequence)
         else {
-            // Excludes a file with a torn frame, which is the evidence of an ambiguous tail.
-            let has_retired_frames =
-                first_header.is_some_and(|first| first.sequence < first_retained_sequence);
-            index.add_spare(WalFile { has_retired_frames, ..file });
+            let kept_bytes = file.dirty_end;
+            index.spares.add_file(file, kept_bytes);
             continue;
         };
         if file_sequence != next_sequence {
@@ -213,16 +234,16 @@ fn replay_frames(directory: &Path, scan: Scan) -> Result<(Index, Recovery, u64),
             recover_record(&mut recovery.groups, record);
         }
     }
-    match scan.highest_sequence {
-        Some((sequence, path)) if sequence > next_sequence => {
-            return Err(describe_gap(path, next_sequence, sequence));
-        }
-        highest => {
-            recovery.has_ambiguous_tail =
-                highest.is_some_and(|(sequence, _)| sequence == next_sequence)
-        }
+    let mut orphans = scan.tail_headers;
+    if let Some(TailHeader { label, file, .. }) =
+        orphans.iter().find(|header| header.label.first_pending_sequence > next_sequence)
+    {
+        return Err(describe_gap(file.path.clone(), next_sequence, label.sequence));
     }
-    Ok((index, recovery, next_sequence))
+    recovery.has_ambiguous_tail =
+        orphans.iter().any(|header| header.label.sequence >= next_sequence);
+    orphans.retain(|header| header.label.sequence > next_sequence);
+    Ok(Replay { index, recovery, next_sequence, orphans })
 }
 
 fn recover_record(groups: &mut BTreeMap<GroupId, RecoveredGroup>, record: Record) {
@@ -253,12 +274,16 @@ pub(super) fn recover_wal(
     file_system.create_directory(directory).map_err(attach_path(directory))?;
     let scan = scan_directory(directory, &*file_system)?;
     let salt = scan.salt.unwrap_or(seed);
-    let (mut index, recovery, next_sequence) = replay_frames(directory, scan)?;
+    let Replay { mut index, recovery, next_sequence, orphans } = replay_frames(directory, scan)?;
 
-    // The previous process may have died before its last write or file name was durable.
-    for file in
-        index.files.values().next_back().map(|last| &last.file).into_iter().chain(&index.spares)
-    {
+    // An orphan would otherwise be recovered after a new frame that ends at its offset.
+    for TailHeader { file, offset, .. } in orphans {
+        let result = write_zeros(&*file.handle, offset..offset + BLOCK_SIZE_BYTES as u64);
+        result.map_err(attach_path(&file.path))?;
+    }
+    // The previous process may have died before its last writes or file name were durable.
+    let current_file = index.files.values().next_back().map(|last| &last.file);
+    for file in current_file.into_iter().chain(index.spares.list_files()) {
         file.handle.sync().map_err(attach_path(&file.path))?;
     }
     file_system.sync_directory(directory).map_err(attach_path(directory))?;
@@ -267,32 +292,36 @@ pub(super) fn recover_wal(
     let mut next_file_number = file_numbers.map(|(number, _)| number + 1).max().unwrap_or(0);
     if next_file_number == 0 {
         let path = get_file_path(directory, 0);
-        let file = create_spare_file(&*file_system, &path, config.min_file_size_bytes, true);
-        index.add_spare(file.map_err(attach_path(&path))?);
+        let create_file = || {
+            let file = WalFile::create(&*file_system, &path, config.min_file_size_bytes, true)?;
+            write_zeros(&*file.handle, 0..file.dirty_end).map(|()| WalFile { dirty_end: 0, ..file })
+        };
+        index.spares.add_file(create_file().map_err(attach_path(&path))?, 0);
         next_file_number = 1;
     }
     let available_bytes =
         file_system.get_available_bytes(directory).map_err(attach_path(directory))?;
-    let usable_bytes = available_bytes + index.get_retained_bytes() + index.get_spare_bytes();
+    let spare_bytes: u64 = index.spares.list_files().map(|file| file.size_bytes).sum();
+    let usable_bytes = available_bytes + index.get_retained_bytes() + spare_bytes;
     config.max_retained_bytes = config.max_retained_bytes.min(usable_bytes / 4);
     config.max_file_size_bytes = config.max_file_size_bytes.min(config.max_retained_bytes / 8);
 
-    index.select_overflow_file(config.overflow_file_size_bytes);
+    index.spares.set_reserve_file_size(config.reserve_file_size_bytes);
 
     let shared = Shared {
         config,
         file_system,
         salt,
-        committer: Committer::new(next_sequence).into(),
+        pipeline: Pipeline::new(next_sequence).into(),
         queue: Default::default(),
         index: index.into(),
         schedule: Schedule::new(next_file_number).into(),
         durable_ticket: Default::default(),
-        needs_spare: Default::default(),
-        is_overflow_missing: Default::default(),
+        has_pool_work: Default::default(),
+        is_reserve_short: Default::default(),
         failure: Default::default(),
     };
-    create_missing_overflow_file(&shared)?;
+    create_reserve(&shared)?;
     Ok((shared, recovery))
 }
 
@@ -323,11 +352,8 @@ pub fn inspect_wal(directory: &Path, file_system: &dyn FileSystem) -> Result<Wal
         sequences: frames
             .first()
             .zip(frames.last())
-            .map(|(first, last)| (first.header.sequence, last.header.sequence)),
+            .map(|(first, last)| (first.label.sequence, last.label.sequence)),
     };
     let files = scan.files.iter().map(summarize_file).collect();
-    Ok(WalReport {
-        files,
-        recovery: replay_frames(directory, scan).map(|(_, recovery, _)| recovery),
-    })
+    Ok(WalReport { files, recovery: replay_frames(directory, scan).map(|replay| replay.recovery) })
 }

@@ -1,5 +1,7 @@
 //! The WAL on an in-memory disk, under crashes, power loss and damage.
 
+mod concurrent_writes;
+
 use std::sync::atomic::Ordering;
 
 use proptest::prelude::*;
@@ -31,7 +33,7 @@ impl Harness {
         WalConfig {
             min_file_size_bytes: 32 << 10,
             max_file_size_bytes: 64 << 10,
-            overflow_file_size_bytes: 0,
+            reserve_file_size_bytes: 0,
             max_retained_bytes: 256 << 10,
             scrub_interval: Duration::from_secs(1),
             ..WalConfig::new(directory)
@@ -206,13 +208,13 @@ fn refuses_another_format_version_without_reporting_corruption() {
     let file = disk.open_file(&list_retained_files(&disk)[0], WriteMode::Buffered).unwrap();
     let mut header = [0; 48];
     file.read_exact_at(&mut header, 0).unwrap();
-    header[4] = 2;
+    header[4] = 3;
     file.write_all_at(
         &[&header[..], &xxhash_rust::xxh3::xxh3_64(&header).to_le_bytes()].concat(),
         0,
     )
     .unwrap();
-    assert!(matches!(Harness::open(&disk), Err(WalError::UnsupportedVersion { version: 2, .. })));
+    assert!(matches!(Harness::open(&disk), Err(WalError::UnsupportedVersion { version: 3, .. })));
 }
 
 #[test]
@@ -299,12 +301,12 @@ fn uses_its_reserve_on_a_full_disk_and_resumes_after_a_release_or_new_space() {
     assert_eq!(Harness::open(&disk).unwrap().1.groups[&GROUP].entries, expected);
 }
 
-const OVERFLOW_BYTES: usize = 256 << 10;
+const RESERVE_FILE_BYTES: usize = 256 << 10;
 
-fn open_with_overflow_file(disk: &MemoryFileSystem) -> (Harness, Recovery) {
+fn open_with_reserve(disk: &MemoryFileSystem) -> (Harness, Recovery) {
     let config = WalConfig {
         min_file_size_bytes: 32 << 10,
-        overflow_file_size_bytes: OVERFLOW_BYTES as u64,
+        reserve_file_size_bytes: RESERVE_FILE_BYTES as u64,
         ..WalConfig::new(DIRECTORY)
     };
     Harness::open_with_config(config, Arc::new(disk.clone())).unwrap()
@@ -313,11 +315,11 @@ fn open_with_overflow_file(disk: &MemoryFileSystem) -> (Harness, Recovery) {
 /// Restarts on a full disk, and submits entry 2 with `size_bytes` and then a vote.
 fn require_vote_after_entry(size_bytes: usize) -> (MemoryFileSystem, Harness) {
     let disk = MemoryFileSystem::new();
-    let mut harness = open_with_overflow_file(&disk).0;
+    let mut harness = open_with_reserve(&disk).0;
     assert!(harness.append_entries(1..=1));
     harness.advance_time(1).unwrap();
     disk.set_capacity_bytes(Some(0));
-    let mut harness = open_with_overflow_file(&disk).0;
+    let mut harness = open_with_reserve(&disk).0;
     harness.advance_time(1).unwrap();
     assert!(!harness.wal.is_out_of_space());
     let entries = vec![create_entry(2, 1, size_bytes)];
@@ -329,14 +331,14 @@ fn require_vote_after_entry(size_bytes: usize) -> (MemoryFileSystem, Harness) {
 }
 
 #[test]
-fn writes_a_frame_that_exceeds_the_spares_of_a_full_disk_to_the_overflow_file() {
-    let (disk, harness) = require_vote_after_entry(OVERFLOW_BYTES / 2);
-    assert!(harness.wal.is_overflow_missing());
+fn writes_a_frame_that_exceeds_the_spares_of_a_full_disk_to_the_reserve() {
+    let (disk, harness) = require_vote_after_entry(RESERVE_FILE_BYTES / 2);
+    assert!(harness.wal.is_reserve_short());
     disk.lose_power(1);
-    let (mut harness, recovery) = open_with_overflow_file(&disk);
+    let (mut harness, recovery) = open_with_reserve(&disk);
     let expected = RecoveredGroup {
         hard_state: Some("vote".into()),
-        entries: vec![create_entry(1, 1, 1000), create_entry(2, 1, OVERFLOW_BYTES / 2)],
+        entries: vec![create_entry(1, 1, 1000), create_entry(2, 1, RESERVE_FILE_BYTES / 2)],
     };
     assert_eq!(recovery.groups[&GROUP], expected);
     assert!(!recovery.has_ambiguous_tail && harness.wal.is_out_of_space());
@@ -346,25 +348,25 @@ fn writes_a_frame_that_exceeds_the_spares_of_a_full_disk_to_the_overflow_file() 
 }
 
 #[test]
-fn is_not_out_of_space_if_only_the_overflow_file_does_not_fit() {
+fn is_not_out_of_space_if_only_the_reserve_does_not_fit() {
     let (disk, mut harness) = create_log(1);
     harness.advance_time(1).unwrap();
-    disk.set_capacity_bytes(Some(disk.get_used_bytes() + OVERFLOW_BYTES as u64));
-    let mut harness = open_with_overflow_file(&disk).0;
+    disk.set_capacity_bytes(Some(disk.get_used_bytes() + RESERVE_FILE_BYTES as u64));
+    let mut harness = open_with_reserve(&disk).0;
     assert!(!harness.wal.is_out_of_space());
     harness.advance_time(1).unwrap();
-    assert!(!harness.wal.is_out_of_space() && harness.wal.0.index.lock().overflow_file.is_none());
+    assert!(!harness.wal.is_out_of_space() && harness.wal.0.index.lock().spares.is_reserve_short());
     disk.set_capacity_bytes(None);
     harness.advance_time(1).unwrap();
-    assert!(harness.wal.0.index.lock().overflow_file.is_some());
+    assert!(!harness.wal.0.index.lock().spares.is_reserve_short());
 }
 
 #[test]
-fn resumes_after_using_the_overflow_file_only_with_another_one() {
+fn resumes_after_using_the_reserve_only_with_space_for_another_file() {
     for (available_bytes, is_out_of_space) in
-        [(OVERFLOW_BYTES / 2, true), (16 * OVERFLOW_BYTES, false)]
+        [(RESERVE_FILE_BYTES / 2, true), (16 * RESERVE_FILE_BYTES, false)]
     {
-        let (disk, mut harness) = require_vote_after_entry(OVERFLOW_BYTES / 2);
+        let (disk, mut harness) = require_vote_after_entry(RESERVE_FILE_BYTES / 2);
         assert!(harness.wal.is_out_of_space());
         disk.set_capacity_bytes(Some(disk.get_used_bytes() + available_bytes as u64));
         harness.advance_time(1).unwrap();
@@ -377,47 +379,31 @@ fn resumes_after_using_the_overflow_file_only_with_another_one() {
 }
 
 #[test]
-fn a_restart_on_a_full_disk_still_needs_another_overflow_file() {
-    let (disk, _harness) = require_vote_after_entry(OVERFLOW_BYTES / 2);
+fn a_restart_on_a_full_disk_still_needs_another_reserve_file() {
+    let (disk, _harness) = require_vote_after_entry(RESERVE_FILE_BYTES / 2);
     disk.lose_power(1);
-    let mut harness = open_with_overflow_file(&disk).0;
-    disk.set_capacity_bytes(Some(disk.get_used_bytes() + OVERFLOW_BYTES as u64 / 2));
+    let mut harness = open_with_reserve(&disk).0;
+    disk.set_capacity_bytes(Some(disk.get_used_bytes() + RESERVE_FILE_BYTES as u64 / 2));
     harness.advance_time(1).unwrap();
-    assert!(harness.wal.is_overflow_missing());
+    assert!(harness.wal.is_reserve_short());
 }
 
-/// Known issue: the use of the overflow file is inferred from the free space at the start.
 #[test]
-#[should_panic(expected = "the WAL has forgotten the use of its overflow file")]
-fn a_restart_with_little_space_still_needs_another_overflow_file() {
-    let (disk, _harness) = require_vote_after_entry(OVERFLOW_BYTES / 2);
+fn a_restart_with_little_space_still_needs_another_reserve_file() {
+    let (disk, _harness) = require_vote_after_entry(RESERVE_FILE_BYTES / 2);
     disk.lose_power(1);
-    disk.set_capacity_bytes(Some(disk.get_used_bytes() + OVERFLOW_BYTES as u64 / 2));
-    let mut harness = open_with_overflow_file(&disk).0;
+    disk.set_capacity_bytes(Some(disk.get_used_bytes() + RESERVE_FILE_BYTES as u64 / 2));
+    let mut harness = open_with_reserve(&disk).0;
     harness.advance_time(1).unwrap();
-    assert!(harness.wal.0.index.lock().overflow_file.is_none());
-    assert!(
-        harness.wal.is_overflow_missing(),
-        "the WAL has forgotten the use of its overflow file"
-    );
+    assert!(harness.wal.0.index.lock().spares.is_reserve_short());
+    assert!(harness.wal.is_reserve_short(), "the WAL has forgotten the use of its reserve");
 }
 
 /// Known issue: batches become durable in order, so one that does not fit blocks every vote.
 #[test]
 #[should_panic(expected = "the vote waits for space")]
-fn entries_that_exceed_the_overflow_file_leave_space_for_a_vote() {
-    require_vote_after_entry(OVERFLOW_BYTES);
-}
-
-/// Returns a log of 65 entries in a file of 512 KiB, whose next frame is written with zeros after it.
-fn create_log_at_end_of_zeros() -> (MemoryFileSystem, Harness) {
-    let disk = MemoryFileSystem::new();
-    let config = WalConfig { min_file_size_bytes: 512 << 10, ..WalConfig::new(DIRECTORY) };
-    let mut harness = Harness::open_with_config(config, Arc::new(disk.clone())).unwrap().0;
-    assert!(harness.append_entries(1..=65));
-    let current = harness.wal.0.index.lock().files[&1].clone();
-    assert_eq!(current.file.zeroed_end, Some(current.written_bytes));
-    (disk, harness)
+fn entries_that_exceed_a_reserve_file_leave_space_for_a_vote() {
+    require_vote_after_entry(RESERVE_FILE_BYTES);
 }
 
 fn count_recovered_entries(disk: &MemoryFileSystem) -> usize {
@@ -426,35 +412,74 @@ fn count_recovered_entries(disk: &MemoryFileSystem) -> usize {
 
 #[test]
 fn waits_for_space_if_a_write_to_allocated_space_fails() {
-    for (block_count, seed) in (0..3).flat_map(|count| (0..8).map(move |seed| (count, seed))) {
-        let (disk, mut harness) = create_log_at_end_of_zeros();
+    // The frame of two blocks follows in the current file, or starts another.
+    let cases = [2, 7].into_iter().flat_map(|count| [(count, 0), (count, 1)]);
+    for ((entry_count, block_count), seed) in
+        cases.flat_map(|case| (0..8).map(move |seed| (case, seed)))
+    {
+        let (disk, mut harness) = create_log(entry_count);
+        harness.advance_time(1).unwrap();
         disk.set_writable_bytes(Some(block_count * BLOCK_SIZE_BYTES as u64));
-        assert!(!harness.append_entries(66..=66));
-        assert_eq!(harness.advance_time(1).unwrap(), Ticket(65));
+        let entries = vec![create_entry(entry_count + 1, 1, BLOCK_SIZE_BYTES)];
+        let ticket = harness.writer.submit(vec![Record::Entries { group: GROUP, entries }]);
+        assert_eq!(harness.advance_time(1).unwrap(), Ticket(entry_count));
         assert!(harness.wal.is_out_of_space());
+        disk.set_writable_bytes(None);
         if seed == 0 {
-            // The retry needs no space for zeros.
-            disk.set_writable_bytes(Some(BLOCK_SIZE_BYTES as u64));
-            assert_eq!(harness.advance_time(1).unwrap(), Ticket(66));
+            assert_eq!(harness.advance_time(1).unwrap(), ticket);
         }
-        let Ticket(durable_count) = harness.run_jobs().unwrap();
+        let durable_count = harness.wal.0.durable_ticket.load(Ordering::Relaxed);
         disk.lose_power(seed);
-        assert!((durable_count as usize..=66).contains(&count_recovered_entries(&disk)));
+        assert!((durable_count..=ticket.0).contains(&(count_recovered_entries(&disk) as u64)));
     }
 }
 
 #[test]
 fn overwrites_a_valid_frame_whose_write_failed_before_it_starts_another_file() {
-    let (disk, mut harness) = create_log_at_end_of_zeros();
-    // The empty frame of an idle WAL fits, and its zeros do not.
-    disk.set_writable_bytes(Some(BLOCK_SIZE_BYTES as u64));
+    let (disk, mut harness) = create_log(2);
+    // The empty frame of an idle WAL is valid without its padding.
+    disk.set_writable_bytes(Some(512));
     harness.advance_time(1).unwrap();
-    let entries = vec![create_entry(66, 1, 400 << 10)];
+    let entries = vec![create_entry(3, 1, 400 << 10)];
     let ticket = harness.writer.submit(vec![Record::Entries { group: GROUP, entries }]);
     disk.set_writable_bytes(None);
     assert_eq!(harness.advance_time(1).unwrap(), ticket);
-    assert!(harness.append_entries(67..=70));
-    assert_eq!((list_retained_files(&disk).len(), count_recovered_entries(&disk)), (2, 70));
+    assert!(harness.append_entries(4..=8));
+    assert_eq!((list_retained_files(&disk).len(), count_recovered_entries(&disk)), (3, 8));
+}
+
+/// Returns the number of small frames that a full disk takes, up to `max_count`.
+fn count_frames_on_full_disk(should_rewrite: bool, max_count: u64) -> u64 {
+    let disk = MemoryFileSystem::new();
+    let mut harness = open_with_reserve(&disk).0;
+    harness.advance_time(1).unwrap();
+    disk.set_capacity_bytes(Some(0));
+    let mut entries = Vec::new();
+    for index in 1..=max_count {
+        let is_rewrite = should_rewrite && harness.wal.list_groups_to_rewrite() == [GROUP];
+        entries.push(create_entry(index, 1, 30));
+        let entries = entries[if is_rewrite { 0 } else { entries.len() - 1 }..].to_vec();
+        let ticket = harness.writer.submit(vec![Record::Entries { group: GROUP, entries }]);
+        if harness.run_jobs().unwrap() < ticket {
+            return index - 1;
+        }
+    }
+    assert!(open_with_reserve(&disk).1.groups[&GROUP].entries == entries);
+    max_count
+}
+
+#[test]
+fn rewrites_let_a_full_disk_take_many_small_frames() {
+    assert!(count_frames_on_full_disk(false, 2000) < 150);
+    assert_eq!(count_frames_on_full_disk(true, 2000), 2000);
+}
+
+/// Known issue: only a checkpoint releases entries, and it needs space.
+#[test]
+#[should_panic(expected = "the entries have used up the reserve")]
+fn small_frames_never_use_up_the_reserve() {
+    let frame_count = count_frames_on_full_disk(true, 10_000);
+    assert_eq!(frame_count, 10_000, "the entries have used up the reserve");
 }
 
 #[test]
@@ -489,7 +514,11 @@ struct ExpectedGroup {
     entries: Vec<Entry>,
 }
 
-fn generate_batch(random: &mut Xoshiro256PlusPlus, groups: &mut [ExpectedGroup; 3]) -> Vec<Record> {
+fn generate_batch(
+    random: &mut Xoshiro256PlusPlus,
+    groups: &mut [ExpectedGroup; 3],
+    max_size_exponent: u32,
+) -> Vec<Record> {
     let generate_record = |_| {
         let group = GroupId(random.random_range(0..3));
         let expected = &mut groups[group.0 as usize];
@@ -512,7 +541,7 @@ fn generate_batch(random: &mut Xoshiro256PlusPlus, groups: &mut [ExpectedGroup; 
                 }
                 let first_index = expected.released_index + expected.entries.len() as u64 + 1;
                 let (term, max_bytes) =
-                    (random.random_range(1..1000), 1 << random.random_range(0..16));
+                    (random.random_range(1..1000), 1 << random.random_range(0..max_size_exponent));
                 let entries: Vec<_> = (first_index..first_index + random.random_range(1..4))
                     .map(|index| create_entry(index, term, random.random_range(0..max_bytes)))
                     .collect();
@@ -522,6 +551,17 @@ fn generate_batch(random: &mut Xoshiro256PlusPlus, groups: &mut [ExpectedGroup; 
         }
     };
     (0..3).map(generate_record).collect()
+}
+
+fn release_random_entries(
+    random: &mut Xoshiro256PlusPlus,
+    wal: &Wal,
+    groups: &mut [ExpectedGroup; 3],
+) {
+    let group = random.random_range(0..3);
+    let ExpectedGroup { released_index, entries, .. } = &mut groups[group];
+    *released_index += entries.drain(..random.random_range(0..=entries.len())).count() as u64;
+    wal.release(GroupId(group as u32), LogIndex(*released_index));
 }
 
 fn matches_recovery(groups: &[ExpectedGroup; 3], recovery: &Recovery) -> bool {
@@ -549,14 +589,9 @@ proptest! {
                 .expect("recovery returns the acknowledged batches and at most the one in flight");
             disk.halt_after(random.random_range(0..30));
             candidates = loop {
-                let group = random.random_range(0..3);
-                let expected = &mut groups[group];
-                let group = GroupId(group as u32);
-                expected.released_index += expected.entries.drain(..random.random_range(0..=expected.entries.len())).count() as u64;
-                harness.wal.release(group, LogIndex(expected.released_index));
-
+                release_random_entries(&mut random, &harness.wal, &mut groups);
                 let previous_groups = groups.clone();
-                harness.writer.submit(generate_batch(&mut random, &mut groups));
+                harness.writer.submit(generate_batch(&mut random, &mut groups, 16));
                 if harness.run_jobs().is_err() {
                     break vec![previous_groups, groups];
                 }
@@ -575,7 +610,7 @@ proptest! {
         let (mut previous_groups, mut groups) = Default::default();
         for _ in 0..random.random_range(1..20) {
             previous_groups = Clone::clone(&groups);
-            harness.writer.submit(generate_batch(&mut random, &mut groups));
+            harness.writer.submit(generate_batch(&mut random, &mut groups, 16));
             harness.run_jobs().unwrap();
         }
         let (path, size_bytes) = file.get(&disk.list_files()).clone();
@@ -611,10 +646,14 @@ fn fuzz_frames() {
         let Ok(frames) = decode_value::<Frames>(bytes) else { return false };
         let (mut encoder, mut content) = (frame::FrameEncoder::default(), Vec::new());
         for (sequence, first_retained_sequence, records) in frames {
-            encoder.begin_frame();
-            records.iter().for_each(|record| encoder.push_record(record));
-            encoder.finish_frame(7, sequence, first_retained_sequence);
-            content.extend_from_slice(&encoder.buffer);
+            encoder.encode_records(records.iter());
+            content.extend_from_slice(encoder.finish_frame(frame::FrameLabel {
+                version: WAL_FORMAT_VERSION,
+                salt: 7,
+                sequence,
+                first_pending_sequence: sequence,
+                first_retained_sequence,
+            }));
         }
         let (disk, directory) = (MemoryFileSystem::new(), Path::new(DIRECTORY));
         disk.create_directory(directory).unwrap();
@@ -640,11 +679,11 @@ fn has_first_entry(disk: &MemoryFileSystem) -> bool {
 }
 
 fn list_spare_sizes(harness: &Harness) -> Vec<u64> {
-    harness.wal.0.index.lock().spares.iter().map(|spare| spare.size_bytes).collect()
+    harness.wal.0.index.lock().spares.list_files().map(|file| file.size_bytes).collect()
 }
 
 #[test]
-fn replaces_a_spare_that_keeps_retired_frames() {
+fn erases_a_spare_that_keeps_retired_frames() {
     for should_restart in [false, true] {
         // Without a scrub no retained file expires.
         let (disk, scrub_interval) = (MemoryFileSystem::new(), Duration::from_secs(86_400));
@@ -672,7 +711,7 @@ fn replaces_a_spare_that_keeps_retired_frames() {
 }
 
 #[test]
-fn keeps_a_spare_that_a_full_disk_cannot_replace() {
+fn erases_a_spare_on_a_full_disk() {
     let (disk, mut harness) = create_log(40);
     harness.wal.release(GROUP, LogIndex(30));
     harness.advance_time(1).unwrap();
@@ -681,7 +720,37 @@ fn keeps_a_spare_that_a_full_disk_cannot_replace() {
     harness.now = harness.now + maintenance::MAX_RETIRED_FRAME_AGE;
     harness.advance_time(2).unwrap();
     assert_eq!(list_spare_sizes(&harness), spare_sizes);
-    assert!(has_first_entry(&disk) && !harness.wal.is_out_of_space());
+    assert!(!has_first_entry(&disk) && !harness.wal.is_out_of_space());
+}
+
+#[test]
+fn erases_the_old_frames_that_a_reuse_has_not_overwritten() {
+    let (disk, mut harness) = create_log(0);
+    let mut append_and_release = |index, size_bytes| {
+        let entries = vec![create_entry(index, 1, size_bytes)];
+        harness.writer.submit(vec![Record::Entries { group: GROUP, entries }]);
+        harness.wal.release(GROUP, LogIndex(index));
+        harness.run_jobs().unwrap();
+    };
+    // Only the first entry reaches the seventh block of a file.
+    append_and_release(1, 27 << 10);
+    assert!(has_first_entry(&disk));
+    (2..100).for_each(|index| append_and_release(index, 19 << 10));
+    assert!(!has_first_entry(&disk));
+}
+
+#[test]
+fn writes_no_frame_to_a_spare_during_its_erasure() {
+    let (disk, mut harness) = create_log(1);
+    harness.advance_time(1).unwrap();
+    let spare = harness.wal.0.index.lock().spares.take_largest_ordinary_file().unwrap();
+    let spare = file::WalFile { dirty_end: spare.size_bytes, ..spare };
+    harness.wal.0.index.lock().spares.add_file(spare, 0);
+    harness.writer.poll(harness.now + Duration::from_secs(1)).unwrap();
+    let erasure = harness.executor.take_job().unwrap().1;
+    assert!(harness.append_entries(2..=30));
+    erasure();
+    assert_eq!(count_recovered_entries(&disk), 30);
 }
 
 #[test]
@@ -739,7 +808,7 @@ fn an_expired_file_keeps_its_entries_until_their_release_and_the_wal_stays_bound
     assert!(!has_first_entry(&disk));
     assert!(disk.get_used_bytes() <= 128 << 10, "used_bytes={}", disk.get_used_bytes());
 
-    // Damage to the last frame does not make recovery look for a replaced file.
+    // Damage to the last frame does not make recovery look for an erased file.
     let current = harness.wal.0.index.lock().files.values().next_back().cloned().unwrap();
     let frame_offset = current.written_bytes - BLOCK_SIZE_BYTES as u64;
     let zeros = crate::fs::AlignedBuffer::new_zeroed(BLOCK_SIZE_BYTES);
@@ -748,11 +817,10 @@ fn an_expired_file_keeps_its_entries_until_their_release_and_the_wal_stays_bound
 }
 
 #[test]
-fn no_file_expires_on_a_full_disk() {
+fn an_idle_wal_erases_its_released_entries_on_a_full_disk() {
     let (disk, mut harness) = create_log(1);
     harness.wal.release(GROUP, LogIndex(1));
-    let retained_files = list_retained_files(&disk);
     disk.set_capacity_bytes(Some(disk.get_used_bytes()));
     advance_hours(&mut harness, 3);
-    assert_eq!(list_retained_files(&disk), retained_files);
+    assert!(!has_first_entry(&disk) && !harness.wal.is_out_of_space());
 }

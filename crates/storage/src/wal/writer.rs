@@ -5,15 +5,10 @@ use std::{
     time::Duration,
 };
 
-use tailfold_protocol::{
-    MonotonicTime,
-    machine::{Executor, JobClass},
-};
+use tailfold_protocol::{MonotonicTime, machine::Executor};
 
 use super::{
-    Record, Shared, Ticket, WalError,
-    commit::{Batch, run_commit_job},
-    maintenance,
+    Record, Shared, Ticket, WalError, commit::spawn_commit_job, maintenance, pipeline::Batch,
 };
 
 /// The time between checks for maintenance, and between attempts to write to a full disk.
@@ -59,11 +54,10 @@ impl WalWriter {
         queue.batches.push_back(Batch { records, size_bytes, writer_index: self.writer_index });
         queue.last_ticket += 1;
         let ticket = Ticket(queue.last_ticket);
-        let should_start = !queue.is_committing && !queue.is_waiting_for_space;
-        queue.is_committing |= should_start;
+        let should_start = !queue.is_waiting_for_space && queue.claim_job();
         drop(queue);
         if should_start {
-            self.spawn_commit_job();
+            spawn_commit_job(&self.shared, &self.executor);
         }
         ticket
     }
@@ -79,7 +73,7 @@ impl WalWriter {
             self.next_maintenance_at = now + MAINTENANCE_INTERVAL;
             self.start_idle_commit();
         }
-        if is_due || self.shared.needs_spare.load(Ordering::Relaxed) {
+        if is_due || self.shared.has_pool_work.load(Ordering::Relaxed) {
             maintenance::start_due_jobs(&self.shared, &*self.executor, now);
         }
         Ok(Ticket(self.shared.durable_ticket.load(Ordering::Acquire)))
@@ -89,23 +83,19 @@ impl WalWriter {
     /// files and makes later damage to its predecessor distinguishable from a torn write.
     fn start_idle_commit(&mut self) {
         let index = self.shared.index.lock();
-        let can_roll = index.is_current_file_obsolete() && !index.spares.is_empty();
+        let can_roll =
+            index.is_current_file_obsolete() && index.spares.list_ordinary_sizes().next().is_some();
         let has_file_work = can_roll || index.can_retire_files();
         drop(index);
         let mut queue = self.shared.queue.lock();
         let is_idle =
             std::mem::replace(&mut self.observed_ticket, queue.last_ticket) == queue.last_ticket;
-        let has_work =
-            queue.is_waiting_for_space || (is_idle && (has_file_work || queue.is_tail_unsealed));
-        if has_work && !queue.is_committing {
-            queue.is_committing = true;
+        let needs_frame = is_idle && (has_file_work || queue.is_tail_unsealed);
+        if (needs_frame || queue.is_waiting_for_space) && queue.job_count == 0 && queue.claim_job()
+        {
+            queue.needs_frame = needs_frame;
             drop(queue);
-            self.spawn_commit_job();
+            spawn_commit_job(&self.shared, &self.executor);
         }
-    }
-
-    fn spawn_commit_job(&self) {
-        let shared = self.shared.clone();
-        self.executor.spawn(JobClass::Commit, Box::new(move || run_commit_job(&shared)));
     }
 }
