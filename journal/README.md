@@ -83,6 +83,8 @@ The figures are those of their time. `bugs/` has one file for each investigated 
 ## Storage, backups and audits
 
 - [The write-ahead log](wal.md)
+- [Several WAL writes in flight](concurrent-wal-writes.md)
+- [The WAL on a full disk](wal-reserve.md)
 - [The WAL's own directory](wal-directory.md)
 - [Segment layout, compression and merges](segment-layout.md)
 - [Audits from the archive, and the layout of a final segment](archive-reads.md)

@@ -10,7 +10,8 @@ corruption, and must not stop a node whose disk is full.
 
 - **One frame in flight.** All lanes queue batches, and one job writes everything queued as one block-aligned frame.
   Parallel writes would shorten the wait behind the previous frame, but then several frames can be torn, and "an invalid
-  frame with a successor is corruption" no longer holds. They were not built.
+  frame with a successor is corruption" no longer holds. They were
+  [built later](concurrent-wal-writes.md).
 - **One copy.** Lanes queue reference-counted buffers, and the commit job copies them into the aligned frame.
 - **Recycled files with fixed names.** A file's first frame gives its position, so a roll is one write at offset 0 of a
   spare: no rename, no directory sync.

@@ -15,5 +15,7 @@ backup does not, nor do offset commits and the renewals of a coordinator's lease
   that shards with space still accept. A fix must let the backup advance without an entry, or bound those entries.
 - Refusing the groups' commands. Their leases would end, so consumers would stop reading at once. A fix must keep a group without renewals.
 
-**Tests.** The expected failure is `the_backup_leaves_the_reserve_of_a_full_disk_to_elections`, and
-`an_idle_cluster_without_a_backup_keeps_the_reserve_of_a_full_disk` is its control. No test shows the Kafka triggers.
+**Later.** [Rewrites without the padding](../wal-reserve.md) make the reserve last much longer, but not for ever.
+
+**Tests.** `the_backup_leaves_the_reserve_of_a_full_disk_to_elections` now passes, and the expected failure is `small_frames_never_use_up_the_reserve`.
+No test shows the Kafka triggers.

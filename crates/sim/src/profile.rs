@@ -186,7 +186,7 @@ impl Profile {
             wal: WalConfig {
                 min_file_size_bytes: 64 << 10,
                 max_file_size_bytes: 128 << 10,
-                reserve_file_size_bytes: 2 << 20,
+                reserve_file_size_bytes: 1 << 20,
                 max_retained_bytes: scheduler.draw_item(&[1 << 20, 4 << 20]),
                 scrub_interval: Duration::from_secs(1),
                 ..WalConfig::new(format!("{DATA_DIRECTORY}/wal"))

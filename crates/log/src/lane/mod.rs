@@ -274,7 +274,8 @@ impl Lane {
                 replica.unpin_wal(&self.state.info, &mut self.state.peers, index);
             }
         }
-        for group in self.state.info.node.wal.list_groups_to_rewrite() {
+        let node = &self.state.info.node;
+        for group in node.wal.list_groups_to_rewrite(node.is_disk_full()) {
             self.replicas.get_mut(&group).into_iter().for_each(Replica::rewrite_wal_entries);
         }
         self.export_readiness();

@@ -195,7 +195,7 @@ impl Checkpoints {
         }
     }
 
-    /// Moves the entries to the end of a WAL that is out of space, unless that may be in progress.
+    /// Moves the entries to the end of the WAL on a full disk, unless that may be in progress.
     pub fn rewrite_entries(&mut self, raft: &mut RaftNode) {
         if self.tick_count >= self.next_rewrite_tick {
             self.next_rewrite_tick = self.tick_count + REWRITE_DELAY_TICKS;

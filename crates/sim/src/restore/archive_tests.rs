@@ -265,7 +265,7 @@ fn start_simulation_with_recent_copy(delay: Duration) -> (Simulation, NodeId, Bu
 #[test]
 #[should_panic(expected = "the backup has moved to the copy")]
 fn the_backup_stays_in_its_archive_if_a_copy_lacks_only_an_unannounced_batch() {
-    for delay in (0..8).map(Duration::from_secs) {
+    for delay in (0..64).map(|index| index * Duration::from_millis(125)) {
         let (mut simulation, node, copy) = start_simulation_with_recent_copy(delay);
         simulation.run_for(Duration::from_secs(40)).unwrap();
         let backup = simulation.request_backup(BackupRequest::GetStatus).unwrap();

@@ -258,11 +258,15 @@ impl Wal {
         self.0.index.lock().list_groups_to_checkpoint(self.0.config.max_retained_bytes)
     }
 
-    /// Returns the groups that should submit their unreleased entries again. On a full disk no checkpoint
-    /// succeeds, and that frees the files whose frames are mostly padding or released.
-    pub fn list_groups_to_rewrite(&self) -> Vec<GroupId> {
-        let is_needed = self.is_out_of_space() && !self.0.queue.lock().is_waiting_for_space;
-        if is_needed { self.0.index.lock().list_groups_to_rewrite() } else { Vec::new() }
+    /// Returns the groups that should submit their unreleased entries again, because no checkpoint may
+    /// succeed. That frees the reserve from frames that are mostly padding, or lets an expired file go.
+    pub fn list_groups_to_rewrite(&self, is_disk_full: bool) -> Vec<GroupId> {
+        if !is_disk_full || self.0.queue.lock().is_waiting_for_space {
+            return Vec::new();
+        }
+        let index = self.0.index.lock();
+        let is_needed = self.is_reserve_short() || index.expired_sequence.is_some();
+        if is_needed { index.list_groups_to_rewrite() } else { Vec::new() }
     }
 
     /// Returns whether a full disk has forced the WAL onto its last files. Callers then refuse

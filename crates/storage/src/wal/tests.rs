@@ -456,7 +456,7 @@ fn count_frames_on_full_disk(should_rewrite: bool, max_count: u64) -> u64 {
     disk.set_capacity_bytes(Some(0));
     let mut entries = Vec::new();
     for index in 1..=max_count {
-        let is_rewrite = should_rewrite && harness.wal.list_groups_to_rewrite() == [GROUP];
+        let is_rewrite = should_rewrite && harness.wal.list_groups_to_rewrite(true) == [GROUP];
         entries.push(create_entry(index, 1, 30));
         let entries = entries[if is_rewrite { 0 } else { entries.len() - 1 }..].to_vec();
         let ticket = harness.writer.submit(vec![Record::Entries { group: GROUP, entries }]);
@@ -823,4 +823,19 @@ fn an_idle_wal_erases_its_released_entries_on_a_full_disk() {
     disk.set_capacity_bytes(Some(disk.get_used_bytes()));
     advance_hours(&mut harness, 3);
     assert!(!has_first_entry(&disk) && !harness.wal.is_out_of_space());
+}
+
+#[test]
+fn a_rewrite_lets_a_full_disk_erase_the_released_entries_of_a_pinned_file() {
+    let (disk, mut harness) = create_log(3);
+    harness.wal.release(GROUP, LogIndex(2));
+    disk.set_capacity_bytes(Some(disk.get_used_bytes()));
+    assert!(harness.wal.list_groups_to_rewrite(true).is_empty());
+    advance_hours(&mut harness, 3);
+    assert!(has_first_entry(&disk) && harness.wal.list_groups_to_rewrite(false).is_empty());
+    assert_eq!(harness.wal.list_groups_to_rewrite(true), [GROUP]);
+    assert!(harness.append_entries(3..=3));
+    harness.advance_time(1).unwrap();
+    assert!(!has_first_entry(&disk));
+    assert_eq!(count_recovered_entries(&disk), 1);
 }
