@@ -243,9 +243,9 @@ fn a_node_whose_archive_is_a_copy_does_not_split_the_backup() {
 }
 
 /// Restarts the metadata group's leader on a copy that lacks only the batch which it has just uploaded.
-fn start_simulation_with_recent_copy(delay: Duration) -> (Simulation, NodeId, Bucket) {
-    let mut simulation = start_simulation(|config| config.archive_after = Duration::from_hours(1));
-    simulation.run_for(delay).unwrap();
+fn start_simulation_with_recent_copy(seed: u64) -> (Simulation, NodeId, Bucket) {
+    let mut simulation =
+        start_simulation_with_seed(seed, |config| config.archive_after = Duration::from_hours(1));
     let (bucket, node) =
         (simulation.get_bucket().clone(), simulation.find_leading_node(GroupId::METADATA));
     let find_last_batch = |bucket: &Bucket| {
@@ -265,8 +265,9 @@ fn start_simulation_with_recent_copy(delay: Duration) -> (Simulation, NodeId, Bu
 #[test]
 #[should_panic(expected = "the backup has moved to the copy")]
 fn the_backup_stays_in_its_archive_if_a_copy_lacks_only_an_unannounced_batch() {
-    for delay in (0..64).map(|index| index * Duration::from_millis(125)) {
-        let (mut simulation, node, copy) = start_simulation_with_recent_copy(delay);
+    // The killed node must win the next election, which depends on the seed.
+    for seed in 0..32 {
+        let (mut simulation, node, copy) = start_simulation_with_recent_copy(seed);
         simulation.run_for(Duration::from_secs(40)).unwrap();
         let backup = simulation.request_backup(BackupRequest::GetStatus).unwrap();
         if backup.list_failing_nodes() != [node] {
