@@ -32,3 +32,26 @@ cannot see which ranges an input read, so `explain` names only the version, and 
   the types, because an update of one row cannot show them.
 - **The scorer with fixed weights stays** beside the forest scorer, with the same features and state. The benchmarks and the tests of old modules
   use it without tables.
+
+## Measurements
+
+These are from a busy machine, with a load average of 50 to 70 on 32 cores, eight of which the program could use. The build had no LTO, and the process no
+huge pages. The command is `cargo run --release -p tailfold-runtime --example measure_models tables`. Its cases alternate in batches, and each figure
+is the CPU time of the median batch. One key of an input is present and one is absent, and both are random, so they miss the caches.
+
+| Two lookups in 10 million rows, µs more for each input | One layer | After 3,600 updates |
+|---|---|---|
+| An offset for each bucket | 2.05 to 2.28 | 2.58 to 2.98 |
+| With a 6-bit filter in each offset (chosen) | 1.67 to 2.00 | 1.91 to 2.23 |
+| With the filter, and an early load from the record's estimated address | 2.28 to 2.66 | 2.44 to 2.77 |
+
+The early load was meant to overlap the record's page walk with the miss of the offset. It was slower, probably because an absent key then waits for a miss that it does not need.
+
+| A forest of 20 MB, with 4,883 trees | Time in a table, relative to constants |
+|---|---|
+| Three reads for each node, at offsets with overflow checks | 1.12 to 1.42 |
+| A whole node at once, as `read_u32_array` reads it (chosen) | 1.03 to 1.11 |
+
+- A CSV file of 10 million rows and 270 MB took 4.8 to 7.0 s to become 820 MB in 258 blobs. Parsing took about two thirds of that, and its first pass has one thread.
+  Verifying and loading the blobs took 0.6 s.
+- 3,600 updates of four rows took 0.8 s in all, and created 18 MB. The median one created 1.7 KB, and the largest 1.2 MB.

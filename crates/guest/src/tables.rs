@@ -111,8 +111,8 @@ impl Outputs {
     }
 }
 
-/// A table of bytes, such as a model. Its numbers are little-endian, at any offset. Reading one costs as
-/// much as reading a constant, and a read past the end traps.
+/// A table of bytes, such as a model. Its numbers are little-endian, at any offset. Reading one is a
+/// load instruction, and a read past the end traps.
 #[derive(Clone, Copy)]
 pub struct RawTable<'a> {
     size_bytes: u32,
@@ -159,6 +159,13 @@ impl RawTable<'_> {
         return host::load_raw_u32(offset);
         #[cfg(not(target_arch = "wasm32"))]
         u32::from_le_bytes(self.read_array(offset))
+    }
+
+    /// Reads consecutive numbers, such as a tree's node, without the overflow checks of their offsets.
+    #[inline]
+    pub fn read_u32_array<const N: usize>(self, offset: u32) -> [u32; N] {
+        // A table has at most 2 GiB, so an earlier read traps before an offset wraps.
+        std::array::from_fn(|index| self.read_u32(offset.wrapping_add(4 * index as u32)))
     }
 
     #[inline]

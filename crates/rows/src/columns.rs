@@ -54,6 +54,29 @@ pub fn is_rounded_number(cell: &str) -> bool {
             .is_some_and(|number| number.has_exponent && number.separator.is_some())
 }
 
+/// Returns whether `cell` looks like a long identifier that was formatted as a quantity, with a
+/// fraction of zeros or with thousands separators. An IP address has too few groups.
+pub fn is_formatted_number(cell: &str) -> bool {
+    let (first, mut groups) = (
+        split_digits(cell.as_bytes()).0.len(),
+        cell.split(['.', ',', ' ', '\'', '\u{a0}', '\u{202f}']),
+    );
+    if first == 0 || groups.next().is_none_or(|group| group.len() != first) {
+        return false;
+    }
+    let groups: Vec<_> = groups.collect();
+    let is_thousands = |group: &&str| matches!(split_digits(group.as_bytes()), ([_, _, _], []));
+    (first >= 8 && matches!(groups[..], ["0" | "00"]))
+        || (first <= 3 && groups.len() >= 4 && groups.iter().all(is_thousands))
+}
+
+/// Returns whether `cell` is what a spreadsheet or a script writes for a number that it lacks.
+fn is_missing_number(cell: &str) -> bool {
+    let names = ["nan", "inf", "-inf", "na", "n/a", "#n/a", "null", "none"];
+    names.iter().any(|name| cell.eq_ignore_ascii_case(name))
+        || (cell.starts_with('#') && cell.ends_with(['!', '?']))
+}
+
 /// What the cells of one column have shown so far.
 #[derive(Clone, Default)]
 pub struct ColumnSurvey {
@@ -63,6 +86,8 @@ pub struct ColumnSurvey {
     is_separator_decimal: bool,
     /// The first cell whose separator could group thousands, and the offset of its row.
     ambiguous_cell: Option<(usize, String)>,
+    /// The first cell such as `NaN`. If all others are numbers, it must not turn them into text.
+    missing_cell: Option<(usize, String)>,
 }
 
 impl ColumnSurvey {
@@ -73,6 +98,10 @@ impl ColumnSurvey {
 
     pub fn add_cell(&mut self, cell: &str, delimiter: u8, offset: usize) -> Result<(), String> {
         if cell.is_empty() || self.column_type == Some(ColumnType::Text) {
+            return Ok(());
+        }
+        if !self.is_fixed && is_missing_number(cell) {
+            self.missing_cell.get_or_insert_with(|| (offset, cell.into()));
             return Ok(());
         }
         let number = parse_number(cell).filter(|number| {
@@ -105,6 +134,13 @@ impl ColumnSurvey {
 
     /// Returns `None` for a column without values. An error has the offset of an ambiguous row.
     pub fn get_type(&self) -> Result<Option<ColumnType>, (usize, String)> {
+        match (&self.missing_cell, self.column_type) {
+            (Some((offset, cell)), Some(ColumnType::Number)) => {
+                return Err((*offset, format!("expected a number or an empty cell, not {cell:?}")));
+            }
+            (Some(_), _) => return Ok(Some(ColumnType::Text)),
+            (None, _) => {}
+        }
         match (&self.ambiguous_cell, self.column_type) {
             (Some((offset, cell)), Some(ColumnType::Number)) if !self.is_separator_decimal => {
                 Err((

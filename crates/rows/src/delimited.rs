@@ -11,7 +11,7 @@ use csv::{ReaderBuilder, StringRecord};
 
 use crate::{
     BATCH_BYTES, ColumnType, RowError, Schema,
-    columns::{ColumnSurvey, is_rounded_number},
+    columns::{ColumnSurvey, is_formatted_number, is_rounded_number},
     map_in_parallel,
     row_set::Batch,
 };
@@ -189,9 +189,9 @@ fn convert_rows(
         let (mut batch, mut json) = (Batch::default(), Vec::new());
         visit_rows(text, range.clone(), header.delimiter, |row, offset| {
             let key = row[key_index].trim();
-            if is_rounded_number(key) {
+            if is_rounded_number(key) || is_formatted_number(key) {
                 let reason = format!(
-                    "the key {key:?} is a number that a spreadsheet has rounded; format the column as text"
+                    "the key {key:?} is a number that a spreadsheet has rounded or formatted; format the column as text"
                 );
                 return Err((offset, reason));
             }

@@ -5,19 +5,20 @@
 //! | [`BlobKind::Piece`] | 1 |
 //! | The number of leading hash bits that select the piece | 1 |
 //! | The bucket count, which is the entry count or 1 | 4 |
-//! | The offset of each bucket among the records, then their end | 4 each |
+//! | The offset of each bucket among the records above its 6-bit filter, then their end | 4 each |
 //! | The records, by key hash and then by key | Key length (2), value length (4), key, value |
 //!
 //! The hash bits after the leading ones select the bucket, so a lookup reads one offset and about
-//! one record.
+//! one record. Each key sets one bit of its bucket's filter, so most absent keys need no record.
 
 use bytes::Bytes;
 use tailfold_rows::{Change, hash_key};
 
-use crate::format::BlobKind;
+use crate::format::{BlobKind, MAX_BLOB_BYTES};
 
 const HEADER_BYTES: usize = 6;
 const OFFSET_BYTES: usize = 4;
+const FILTER_BITS: u32 = u32::BITS - MAX_BLOB_BYTES.ilog2();
 const RECORD_HEADER_BYTES: usize = 6;
 /// What an entry takes besides its key and its value.
 pub const ENTRY_OVERHEAD_BYTES: usize = OFFSET_BYTES + RECORD_HEADER_BYTES;
@@ -52,6 +53,11 @@ fn select_bucket(key_hash: u64, prefix_bits: u8, bucket_count: usize) -> usize {
     ((u128::from(key_hash << prefix_bits) * bucket_count as u128) >> 64) as usize
 }
 
+#[inline]
+fn select_filter_bit(key_hash: u64) -> u32 {
+    1 << ((u32::from(key_hash as u16) * FILTER_BITS) >> 16)
+}
+
 pub fn compute_record_bytes(change: &Change<'_>) -> usize {
     RECORD_HEADER_BYTES + change.key.len() + change.value.map_or(0, <[u8]>::len)
 }
@@ -63,13 +69,15 @@ fn encode_directory(changes: &[Change<'_>], prefix_bits: u8) -> Vec<u8> {
     directory.extend_from_slice(&(bucket_count as u32).to_le_bytes());
     let (mut remaining, mut offset) = (changes.iter().peekable(), 0);
     for bucket in 0..=bucket_count {
-        let is_earlier = |change: &&Change<'_>| {
-            select_bucket(change.key_hash, prefix_bits, bucket_count) < bucket
+        let is_inside = |change: &&Change<'_>| {
+            select_bucket(change.key_hash, prefix_bits, bucket_count) == bucket
         };
-        while let Some(change) = remaining.next_if(is_earlier) {
+        let mut word = (offset as u32) << FILTER_BITS;
+        while let Some(change) = remaining.next_if(is_inside) {
             offset += compute_record_bytes(change);
+            word |= select_filter_bit(change.key_hash);
         }
-        directory.extend_from_slice(&(offset as u32).to_le_bytes());
+        directory.extend_from_slice(&word.to_le_bytes());
     }
     directory
 }
@@ -108,7 +116,8 @@ impl Piece {
             (left.key_hash, left.key) < (right.key_hash, right.key)
                 && (left.key_hash ^ right.key_hash).leading_zeros() >= prefix_bits.into()
         };
-        let is_valid = changes.is_sorted_by(is_ordered)
+        let is_valid = piece.blob.len() <= MAX_BLOB_BYTES
+            && changes.is_sorted_by(is_ordered)
             && changes.iter().map(compute_record_bytes).sum::<usize>() == records.len()
             && encode_directory(&changes, prefix_bits) == directory;
         is_valid.then_some(piece)
@@ -140,9 +149,12 @@ impl Piece {
     #[inline]
     pub fn find_value(&self, key_hash: u64, key: &[u8]) -> Option<Value<'_>> {
         let bucket = select_bucket(key_hash, self.prefix_bits, self.bucket_count);
-        let offsets = self.blob[HEADER_BYTES..].as_chunks::<OFFSET_BYTES>().0;
-        let [start, end] =
-            [bucket, bucket + 1].map(|index| u32::from_le_bytes(offsets[index]) as usize);
-        find_record(&self.get_records()[start..end], key)
+        let (words, records) =
+            (self.blob[HEADER_BYTES..].as_chunks::<OFFSET_BYTES>().0, self.get_records());
+        let [start, end] = [bucket, bucket + 1].map(|index| u32::from_le_bytes(words[index]));
+        if start & select_filter_bit(key_hash) == 0 {
+            return None;
+        }
+        find_record(&records[(start >> FILTER_BITS) as usize..(end >> FILTER_BITS) as usize], key)
     }
 }

@@ -77,7 +77,7 @@ fn json_lines_keep_their_text() {
 
 #[test]
 fn an_error_names_the_line_and_the_cause() {
-    let cases: [(&[u8], &str); 16] = [
+    let cases: [(&[u8], &str); 20] = [
         (b"id,x\r\na,\"1\r\n2\"\r\n\r\nb,2\r\na,3\r\n", "line 6: the key \"a\" is also on line 2"),
         (b"id,x\na,1\n\nb\n", "line 4: the row has 1 fields, and the header has 2"),
         (b"id,x\na,1,\n", "line 2: the row has 3 fields"),
@@ -90,6 +90,16 @@ fn an_error_names_the_line_and_the_cause() {
         (
             b"id;x\na;7\nb;1.250\n",
             "line 3: column \"x\": \"1.250\" can have decimals or a thousands",
+        ),
+        (b"id\n1.0\n4111111111111111.0\n", "line 3: the key \"4111111111111111.0\" is a number"),
+        (
+            b"id\n10.100.100.100\n4 111 111 111 111 111\n",
+            "line 3: the key \"4 111 111 111 111 111\" is",
+        ),
+        (b"id,x\na,1\nb,#DIV/0!\n", "line 3: column \"x\": expected a number or an empty cell"),
+        (
+            b"id,x,y\na,NA,NaN\nb,true,1\n",
+            "line 2: column \"y\": expected a number or an empty cell",
         ),
         (b"id\nZo\xeb\n", "line 2: the text is neither UTF-8"),
         (b"{\"id\":1}\n{\"id\":\"1\"}", "line 2: the key \"1\" is also on line 1"),

@@ -77,7 +77,7 @@ fn a_version_does_not_depend_on_row_order_and_keeps_its_digest() {
     assert_eq!(version, build_rows(&create_rows(model.iter().rev())).unwrap());
     assert_eq!(
         version.digest.to_string(),
-        "301c7861623705076a7bce0877274fa4e68f94e5b85d8f036f48b87af7ecd47f"
+        "367375189c197876f40a21f3ef31613f997f8549e98ed4e0278ccc8ed3d93fa6"
     );
 }
 

@@ -63,13 +63,14 @@ fn compute_log_odds(model: RawTable<'_>, features: &[f32; FEATURE_COUNT]) -> f64
     assert!(model.read_u32(0) as usize == FEATURE_COUNT, "the model has another feature count");
     let score_tree = |tree_index: u32| {
         let mut node = model.read_u32(8 + 4 * tree_index);
-        while let feature = model.read_u32(node)
-            && feature != LEAF
-        {
-            let is_above = features[feature as usize] > model.read_f32(node + 4);
-            node = model.read_u32(node + 8 + 4 * u32::from(is_above));
+        loop {
+            let [feature, threshold, left, right] = model.read_u32_array(node);
+            if feature == LEAF {
+                return model.read_f64(node + 8);
+            }
+            node =
+                if features[feature as usize] > f32::from_bits(threshold) { right } else { left };
         }
-        model.read_f64(node + 8)
     };
     (0..model.read_u32(4)).map(score_tree).sum()
 }

@@ -17,20 +17,25 @@ const CASES: [&str; 3] = ["1,000 trees", "network, 1 accumulator", "network, 16 
 const BATCH_COUNT: u64 = 41;
 const CALLS_PER_BATCH: u64 = 50;
 
-/// Returns the thread's CPU time for one call in the median batch.
-fn measure_us(mut call: impl FnMut(u64)) -> f64 {
+/// Returns the thread's CPU time for one of each of `calls` in its median batch. The batches alternate.
+fn measure_alternately<const N: usize>(mut calls: [impl FnMut(u64); N]) -> [f64; N] {
     let read_us = || {
         let time = clock_gettime(ClockId::ThreadCPUTime);
         time.tv_sec as f64 * 1e6 + time.tv_nsec as f64 / 1e3
     };
-    let mut measure_batch = |batch| {
-        let start = read_us();
-        (0..CALLS_PER_BATCH).for_each(|index| call(batch * CALLS_PER_BATCH + index));
-        (read_us() - start) / CALLS_PER_BATCH as f64
-    };
-    let mut times: Vec<_> = (0..BATCH_COUNT).map(&mut measure_batch).collect();
-    times.sort_by(f64::total_cmp);
-    times[times.len() / 2]
+    let mut times = [(); N].map(|()| Vec::new());
+    for batch in 0..BATCH_COUNT {
+        for (call, times) in calls.iter_mut().zip(&mut times) {
+            let start = read_us();
+            (0..CALLS_PER_BATCH).for_each(|index| call(batch * CALLS_PER_BATCH + index));
+            times.push((read_us() - start) / CALLS_PER_BATCH as f64);
+        }
+    }
+    times.map(|mut times| *times.select_nth_unstable_by(BATCH_COUNT as usize / 2, f64::total_cmp).1)
+}
+
+fn measure_us(call: impl FnMut(u64)) -> f64 {
+    measure_alternately([call])[0]
 }
 
 fn run_command(command: &mut Command) -> Vec<u8> {

@@ -25,18 +25,19 @@ unsafe extern "C" {
     safe fn load_raw_u32(offset: u32) -> u32;
 }
 
-/// `read_split` returns a node's feature and threshold, and `read_child` the index of one of its children.
-fn score_forest(seed: u64, read_split: impl Fn(u32) -> (u32, f32), read_child: impl Fn(u32, bool) -> u32) -> f32 {
+/// `read_node` takes a node's index.
+fn score_forest(seed: u64, read_node: impl Fn(u32) -> Node) -> f32 {
     let mut random = seed.wrapping_mul(0x9e3779b97f4a7c15);
     let features: [f32; 256] = core::array::from_fn(|_| {
         random = random.wrapping_mul(6364136223846793005).wrapping_add(1);
         (random >> 40) as u32 as f32 / 16777216.0
     });
     let score_tree = |mut index| loop {
-        match read_split(index) {
-            (LEAF, value) => return value,
-            (feature, threshold) => index = read_child(index, features[feature as usize] > threshold),
+        let Node { feature, threshold, children: [left, right] } = read_node(index);
+        if feature == LEAF {
+            return threshold;
         }
+        index = if features[feature as usize] > threshold { right } else { left };
     };
     (0..(FOREST_BYTES / size_of::<Node>()) as u32).step_by(NODES_PER_TREE as usize).map(score_tree).sum()
 }
@@ -56,19 +57,16 @@ extern "C" fn apply(_length: u32, offset: u64, _timestamp_us: i64) {
         2 => {
             // SAFETY: the bytes are aligned, and every bit pattern is a node.
             let nodes = unsafe { FOREST.0.align_to::<Node>().1 };
-            score_forest(
-                offset,
-                |index| (nodes[index as usize].feature, nodes[index as usize].threshold),
-                |index, is_above| nodes[index as usize].children[usize::from(is_above)],
-            )
+            score_forest(offset, |index| nodes[index as usize])
         }
         _ => {
             open_raw_table(b"forest".as_ptr(), 6);
-            score_forest(
-                offset,
-                |index| (load_raw_u32(16 * index), f32::from_bits(load_raw_u32(16 * index + 4))),
-                |index, is_above| load_raw_u32(16 * index + 8 + 4 * u32::from(is_above)),
-            )
+            score_forest(offset, |index| {
+                // As in the SDK's `read_u32_array`.
+                let [feature, threshold, left, right] =
+                    core::array::from_fn(|word| load_raw_u32((index << 4).wrapping_add(4 * word as u32)));
+                Node { feature, threshold: f32::from_bits(threshold), children: [left, right] }
+            })
         }
     };
     emit(result.to_le_bytes().as_ptr(), 4);

@@ -9,7 +9,7 @@ use tailfold_protocol::{
 use tailfold_runtime::{Program, Runtime, RuntimeConfig, Workload};
 use tailfold_table::{NewVersion, RowSet, Table, TableStore, build_raw, build_rows};
 
-use crate::{compile_guest, measure_us};
+use crate::{compile_guest, measure_alternately};
 
 const ROW_COUNT: u64 = 10_000_000;
 const UPDATE_COUNT: u64 = 3600;
@@ -83,22 +83,22 @@ fn build_cards(store: &TableStore) -> [Table; 2] {
     [base, table]
 }
 
-/// Also returns each result. An input's first key is present, and its second is absent. `round` selects
-/// the keys, so that no round finds another's in the processor's cache.
-fn measure_case(
+/// Returns a function that folds an input of `case`, and appends its result to `results`. The input's
+/// first key is present, and its second is absent. `seed` selects the keys, so that no other function
+/// has brought them into the processor's cache.
+fn create_fold<'a>(
     program: &Program,
-    tables: BTreeMap<String, Table>,
-    case: u8,
-    round: u64,
-) -> (f64, Vec<f32>) {
-    let (mut workload, mut outputs, mut results) =
-        (Workload::new(program).unwrap(), vec![], vec![]);
-    workload.set_table_source(Arc::new(tables));
+    (name, table): (&str, &Table),
+    (case, seed): (u8, u64),
+    results: &'a mut Vec<f32>,
+) -> impl FnMut(u64) + use<'a> {
+    let (mut workload, mut outputs) = (Workload::new(program).unwrap(), Vec::new());
+    workload.set_table_source(Arc::new(BTreeMap::from([(name.into(), table.clone())])));
     let inputs = Vec::from_iter((0..crate::BATCH_COUNT * crate::CALLS_PER_BATCH).map(|index| {
-        let card = create_card(mix_bits(round << 32 | index) % ROW_COUNT);
+        let card = create_card(mix_bits(seed << 32 | index) % ROW_COUNT);
         format!("{}{card}{}", char::from(case), card + 1)
     }));
-    let time_us = measure_us(|index| {
+    move |index| {
         let (offset, (timestamp, cause)) =
             (workload.get_position().next_input_offset, Default::default());
         let input =
@@ -106,8 +106,7 @@ fn measure_case(
         outputs.clear();
         assert!(!workload.apply_input(&input, 0, &mut outputs).unwrap().is_rejected);
         results.push(f32::from_le_bytes(*outputs.last_chunk().unwrap()));
-    });
-    (time_us, results)
+    }
 }
 
 pub fn measure_tables() {
@@ -121,22 +120,27 @@ pub fn measure_tables() {
     let (forest, [base, updated]) =
         (store.add_version(&build_raw(&forest).unwrap()).unwrap(), build_cards(&store));
     let value_bytes = base.get(create_card(0).to_string().as_bytes()).unwrap().unwrap().len();
-    for round in 1..=3 {
-        let measure = |name: &str, table: &Table, case, round| {
-            measure_case(&program, [(name.into(), table.clone())].into(), case, round)
-        };
-        let empty_us = measure("cards", &base, 0, round).0;
-        let [base_us, updated_us] = [(&base, 10), (&updated, 20)].map(|(table, first_round)| {
-            let (time_us, results) = measure("cards", table, 1, first_round + round);
-            assert!(results.iter().all(|result| *result == value_bytes as f32 - 1.0));
-            time_us - empty_us
-        });
-        let [constant, raw] = [2, 3].map(|case| measure("forest", &forest, case, round));
-        assert!(constant.1 == raw.1, "the scores differ");
+    for round in 1..=5 {
+        let mut results: [Vec<f32>; 5] = Default::default();
+        let [empty, before, after, constant, raw] = &mut results;
+        let [empty_us, base_us, updated_us] = measure_alternately([
+            create_fold(&program, ("cards", &base), (0, 0), empty),
+            create_fold(&program, ("cards", &base), (1, 2 * round), before),
+            create_fold(&program, ("cards", &updated), (1, 2 * round + 1), after),
+        ]);
+        assert!(before.iter().chain(&*after).all(|result| *result == value_bytes as f32 - 1.0));
         println!(
-            "an input {empty_us:.2} µs; two lookups {base_us:.2} µs more, and {updated_us:.2} µs after the \
-             updates; the forest {:.0} µs as a constant, and {:.0} µs as a table",
-            constant.0, raw.0
+            "an input {empty_us:.2} µs; two lookups {:.2} µs more, and {:.2} µs after the updates",
+            base_us - empty_us,
+            updated_us - empty_us
         );
+        if round <= 2 {
+            let [constant_us, raw_us] = measure_alternately([
+                create_fold(&program, ("forest", &forest), (2, 0), constant),
+                create_fold(&program, ("forest", &forest), (3, 0), raw),
+            ]);
+            assert!(constant == raw, "the scores differ");
+            println!("the forest {constant_us:.0} µs as a constant, and {raw_us:.0} µs as a table");
+        }
     }
 }
