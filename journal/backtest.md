@@ -27,3 +27,19 @@ A fixed module accepted both a faulted input and its redrive, and so counted the
 A scan in the order of time would read each segment strictly once, and needs every state in memory at once: 160 GiB for the fleet. Not built.
 Workloads instead replay one after another in the order of the segments, as in [all states](archive-reads.md), and neighbors share ranges
 through the log node's cache. Partitions are by key, so that they can outnumber the shards. Several of them therefore read the same block of small workloads.
+
+## Measurements
+
+[Performance](../docs/performance.md#backtests) has three runs of the whole design. No choice above was measured by itself. The best run misses each target:
+
+| Target | Best run | What is known |
+|---|---|---|
+| 3 million ledger inputs/s | 2.35 million | Only 11.5 of 32 cores were busy, at 4.9 µs for each input. The busiest ledger has about 9% of the inputs and one core, and each of its spans queues behind up to 511 other tasks. That is the likely limit, and was not measured |
+| 90% of all cores for scorers | 86% | The run took 11 s with its start. Most workloads had less than one span, so both folds ran: 306 s of CPU time for 131 s of guest work |
+| A live p99 within 1.5 times | 1.8 times | The backtest shared all cores with the cluster, at nice 10 with `SCHED_BATCH`. `SCHED_IDLE` and a separate machine were not tried |
+| The same rate from the archive | Not measured | The script failed before its case, on a time that the shards had not reached |
+
+A profile of the command on a busy machine is flat: 9% in `try_transaction`, 8% in zeroing pages and 5% in the chain hash. The candidate's chain hash
+belongs to no history, and could be omitted.
+
+Modules import the host functions in groups, so one that only reads tables or its key counts as having effects, and is always folded twice.

@@ -174,8 +174,10 @@ def archive_segments(cluster: Cluster, proxy: DelayingProxy, stub_count: int) ->
             if time.monotonic() > deadline:
                 sys.exit(f"stub_count={cluster.count_stubs()}, expected={stub_count}")
             # A query at a new time advances the time of the shards.
-            cluster.fetch_path(f"states?key_prefix=none&time={format_time(datetime.now(UTC))}")
+            # The time precedes the sleep, because a shard's time can lag behind the clock.
+            query_time = format_time(datetime.now(UTC))
             time.sleep(0.5)
+            cluster.fetch_path(f"states?key_prefix=none&time={query_time}")
         cluster.run_command("backup", "wait")
     # Keeps later segments of the live load out of the counts.
     cluster.edit_log_nodes(lambda config: config.replace("after_seconds = 1\n", ""))

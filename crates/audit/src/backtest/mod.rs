@@ -106,8 +106,11 @@ impl Auditor {
             ..module.create_deployment(DeploymentId::default(), options.limits)
         };
         let (earlier, send_to) = (list_installed(client, app).await?, options.send_to.clone());
+        let mut plan =
+            Plan::load(self, client, &earlier, deployment, module.bytes, send_to).await?;
+        plan.table_overrides = options.tables.clone().into();
         let parameters = Arc::new(Parameters {
-            plan: Plan::load(self, client, &earlier, deployment, module.bytes, send_to).await?,
+            plan,
             period: options.period,
             query_argument: options.query_argument.clone(),
             processing_deadline: Instant::now() + PROCESSING_TIMEOUT,

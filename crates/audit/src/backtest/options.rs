@@ -1,13 +1,17 @@
 //! What a backtest replays.
 
-use std::{collections::BTreeSet, str::FromStr};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    str::FromStr,
+};
 
 use tailfold_protocol::{Digest, Error, Timestamp, deployment::GuestLimits, release::Canary};
+use tailfold_table::Table;
 
 use crate::{Period, StatePoint};
 
 /// Selects the inputs of [`crate::Auditor::start_backtest`], and the candidate's limits.
-#[derive(Clone, Debug)]
+#[derive(Clone)]
 pub struct BacktestOptions {
     /// An offset as a bound needs `keys`.
     pub period: Period,
@@ -21,13 +25,26 @@ pub struct BacktestOptions {
     pub sample: Option<Sample>,
     /// The argument of the guest's `query` for the final states.
     pub query_argument: Vec<u8>,
+    /// The candidate reads these instead of the history's tables with the same names.
+    pub tables: BTreeMap<String, Table>,
 }
 
 impl BacktestOptions {
     /// Selects every workload.
     pub fn new(period: Period, limits: GuestLimits) -> Self {
-        let (send_to, keys, key_prefix, partition, sample, query_argument) = Default::default();
-        Self { period, limits, send_to, keys, key_prefix, partition, sample, query_argument }
+        let (send_to, keys, key_prefix, partition, sample, query_argument, tables) =
+            Default::default();
+        Self {
+            period,
+            limits,
+            send_to,
+            keys,
+            key_prefix,
+            partition,
+            sample,
+            query_argument,
+            tables,
+        }
     }
 
     pub(super) fn check_period(&self) -> Result<(), Error> {

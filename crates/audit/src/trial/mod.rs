@@ -9,7 +9,7 @@ mod difference;
 mod plan;
 mod redrives;
 
-use std::collections::BTreeMap;
+use std::{collections::BTreeMap, sync::Arc};
 
 use tailfold_protocol::{
     DeploymentId, InputOffset, OutputOffset, Timestamp,
@@ -19,6 +19,7 @@ use tailfold_protocol::{
     step::Position,
 };
 use tailfold_runtime::{LossCheck, Program, Workload};
+use tailfold_table::Table;
 
 use self::{difference::CommittedResults, redrives::Redrives};
 pub use self::{
@@ -44,6 +45,7 @@ enum Candidate {
 pub struct TrialSetup {
     key: String,
     program: Program,
+    table_overrides: Arc<BTreeMap<String, Table>>,
     /// The programs between a state and the candidate, by the deployment of that state's position.
     paths: BTreeMap<DeploymentId, Vec<Program>>,
     redrives: Redrives,
@@ -59,9 +61,17 @@ impl TrialSetup {
         Ok(Self {
             key: history.source.key.clone(),
             program: plan.candidate.clone(),
+            table_overrides: plan.table_overrides.clone(),
             paths: plan.load_period_paths(history).await?,
             redrives: Redrives::load(history, info).await?,
         })
+    }
+
+    fn create_candidate(&self, mut workload: Workload) -> Candidate {
+        if !self.table_overrides.is_empty() {
+            workload.set_table_source(self.table_overrides.clone());
+        }
+        Candidate::Running(Replay::new(workload, Default::default()).into())
     }
 }
 
@@ -114,7 +124,7 @@ impl Trial {
         let mut workload = Workload::new(&self.setup.program)?;
         workload.set_key(self.setup.key.as_str());
         workload.set_skips(self.setup.redrives.get_skips());
-        self.candidate = Candidate::Running(Replay::new(workload, Default::default()).into());
+        self.candidate = self.setup.create_candidate(workload);
         Ok(())
     }
 
@@ -259,8 +269,7 @@ impl Trial {
                         && next.target.get_deployment().has_v3_rules()
                 });
                 workload.adopt_timers(pending.and_then(|next| next.boundary.starts_at), input);
-                self.candidate =
-                    Candidate::Running(Replay::new(workload, Default::default()).into());
+                self.candidate = self.setup.create_candidate(workload);
             }
             None => self.migration_failure = failure,
         }

@@ -1,6 +1,9 @@
 //! A candidate deployment, and the migrations through which a workload's state would reach it.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+};
 
 use bytes::Bytes;
 use tailfold_client::Client;
@@ -10,6 +13,7 @@ use tailfold_protocol::{
     release::Releases,
 };
 use tailfold_runtime::{Program, RuntimeError};
+use tailfold_table::Table;
 use tokio::sync::OnceCell;
 
 use crate::{AuditError, Auditor, history::WorkloadHistory};
@@ -18,6 +22,8 @@ use crate::{AuditError, Auditor, history::WorkloadHistory};
 pub struct Plan {
     /// The program of the last of `deployments`.
     pub candidate: Program,
+    /// The tables that the candidate reads instead of those with the same names in the history.
+    pub table_overrides: Arc<BTreeMap<String, Table>>,
     /// The application's deployments once the candidate is installed.
     deployments: Vec<Deployment>,
     /// By deployment id minus 1. `None` is a module that no node can start.
@@ -30,7 +36,7 @@ impl Plan {
         assert_eq!(candidate.get_deployment().id.0 as usize, earlier.len() + 1);
         let deployments = [earlier, &[candidate.get_deployment().clone()]].concat();
         let programs = earlier.iter().map(|_| OnceCell::new()).collect();
-        Self { candidate, deployments, programs }
+        Self { candidate, table_overrides: Arc::default(), deployments, programs }
     }
 
     /// Compiles the instrumented `module` as the deployment after `earlier`. Without `send_to`, it has the

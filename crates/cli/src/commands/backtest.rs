@@ -19,6 +19,7 @@ use crate::{
     output::{escape_controls, print_note, write_stdout},
     period::PeriodArguments,
     progress::create_count_bar,
+    table_arguments::TableArguments,
 };
 
 /// A backtest uses every core, and leaves them first to a node on the same machine.
@@ -56,6 +57,8 @@ pub struct Arguments {
     /// [default: those of the latest deployment]
     #[arg(long, value_name = "APP")]
     send_to: Vec<String>,
+    #[command(flatten)]
+    tables: TableArguments,
     /// Has no effect: the output is always JSON Lines
     #[arg(long, help_heading = "Output")]
     json: bool,
@@ -105,6 +108,7 @@ async fn run_backtest(arguments: Arguments) -> anyhow::Result<()> {
         partition,
         sample,
         query_argument: arguments.argument.into(),
+        tables: arguments.tables.load_tables()?,
     };
     let auditor = Auditor::with_all_cores(Runtime::new(RuntimeConfig::default())?, memory_bytes);
     let mut backtest =

@@ -115,6 +115,7 @@ pub(super) async fn run_backtest(
         partition: parameters.partition.as_deref().map(str::parse).transpose()?,
         sample: parameters.sample.as_deref().map(str::parse).transpose()?,
         query_argument: parameters.argument.into(),
+        tables: Default::default(),
     };
     let mut body = caller.read_body(&app, request, "the module", MAX_MODULE_BYTES).await?;
     let source = Bytes::from(std::mem::take(&mut body.bytes));

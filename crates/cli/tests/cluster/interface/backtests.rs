@@ -269,3 +269,26 @@ async fn a_period_starts_and_ends_among_timers() {
     let expected = json!([[null, null, null], [true, "expired", null]]);
     assert_eq!(list_outputs("later", format!("--to {due}")).await, expected);
 }
+
+#[tokio::test]
+async fn a_candidate_reads_a_table_from_a_file() {
+    let fixture = Fixture::start().await;
+    fixture.append("eur").await;
+    fixture.wait_until_processed().await;
+    fixture.write_file("rates.csv", "currency,rate\neur,2\nusd,1\n");
+    let module = r#"(module
+        (import "tailfold" "read" (func $read (param i32)))
+        (import "tailfold" "emit" (func $emit (param i32 i32)))
+        (import "tailfold" "lookup" (func $lookup (param i32 i32 i32 i32 i32 i32) (result i32)))
+        (memory (export "memory") 1) (data (i32.const 0) "rates")
+        (func (export "apply") (param $length i32) (param i64 i64)
+          (call $read (i32.const 8))
+          (call $emit (i32.const 64) (call $lookup
+            (i32.const 0) (i32.const 5) (i32.const 8) (local.get $length) (i32.const 64) (i32.const 64)))))"#;
+    fixture.write_file("rates.wat", module);
+    let reply = fixture.run_command("backtest echo rates.wat --table rates=rates.csv", "").await;
+    let outputs = select_fields(&reply.parse_lines(), "output", &["/candidate/0/data"]);
+    assert_eq!(outputs, json!([[r#"{"currency":"eur","rate":2}"#]]));
+    let reply = fixture.run_command("backtest echo rates.wat --table other=rates.csv", "").await;
+    reply.assert_command_failure("lacked a table");
+}
