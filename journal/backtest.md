@@ -39,6 +39,9 @@ through the log node's cache. Partitions are by key, so that they can outnumber 
 | A live p99 within 1.5 times | 1.8 times | The backtest shared all cores with the cluster, at nice 10 with `SCHED_BATCH`. `SCHED_IDLE` and a separate machine were not tried |
 | The same rate from the archive | Not measured | The script failed before its case, on a time that the shards had not reached |
 
+A later run of `scripts/measure-archive.py --cases backtest` counted requests on a busy machine. For 1 million inputs of 2,000 ledgers, with two final segments
+of 24.0 MB in the archive, it made 649 requests for 28.8 MB. Those segments fit the cache, so a history of many times its size remains to be measured.
+
 A profile of the command on a busy machine is flat: 9% in `try_transaction`, 8% in zeroing pages and 5% in the chain hash. The candidate's chain hash
 belongs to no history, and could be omitted.
 
