@@ -48,6 +48,10 @@ pub enum CauseReport {
         timer_id: TimerId,
         faulted_at: InputOffset,
     },
+    AdvanceTime {
+        #[serde(serialize_with = "serialize_time")]
+        due_by: Timestamp,
+    },
 }
 
 impl CauseReport {
@@ -62,6 +66,7 @@ impl CauseReport {
             }
             InputCause::RedriveTimers { faulted_at, .. } => Self::RedriveTimers { faulted_at },
             InputCause::DismissTimers { end } => Self::DismissTimers { end },
+            InputCause::AdvanceTime { due_by } => Self::AdvanceTime { due_by },
             InputCause::RestoreTimer { timer_id, faulted_at, .. } => {
                 Self::RestoreTimer { timer_id, faulted_at }
             }
@@ -89,6 +94,9 @@ impl fmt::Display for CauseReport {
                     formatter,
                     "the restoration of timer {id}, which failed at input {faulted_at}"
                 )
+            }
+            Self::AdvanceTime { due_by } => {
+                write!(formatter, "the timers that were due by {due_by}")
             }
             Self::Message { app, key, sent_by } => {
                 write!(formatter, "a message from input {sent_by} of {app}/{key}")
@@ -155,7 +163,8 @@ impl Auditor {
         let (_, _, admission) = &self.admit_query(client, app, key).await?;
         let (map, client) = (client.get_cluster_map(), &client.with_timeout(SEARCH_TIMEOUT));
         let mut searches = Vec::new();
-        for input in &mut explanation.inputs {
+        // The messages of an imported input are not delivered.
+        for input in explanation.inputs.iter_mut().filter(|input| input.imported_at.is_none()) {
             let (sent_by, sent_after) = (input.offset, input.timestamp);
             let messages = (input.timers.iter_mut().flat_map(|timer| &mut timer.effects))
                 .chain(input.effects.iter_mut().filter(|_| input.omitted_timer_count == 0))

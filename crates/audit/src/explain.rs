@@ -188,6 +188,7 @@ impl Explainer {
             cause,
             handler_time: transaction.timer.map(|timer| timer.time),
             restored_time: None,
+            imported_at: input.cause.get_marks().imported_at,
             timers: Vec::new(),
             omitted_timer_count: 0,
             is_closing_timer: false,

@@ -200,6 +200,9 @@ pub struct ExplainedInput {
     /// timers that became due after this time.
     #[serde(skip_serializing_if = "Option::is_none", serialize_with = "serialize_optional_time")]
     pub restored_time: Option<Timestamp>,
+    /// Present if the input belongs to an import: when the cluster saved it. Its messages were not delivered.
+    #[serde(skip_serializing_if = "Option::is_none", serialize_with = "serialize_optional_time")]
+    pub imported_at: Option<Timestamp>,
     /// The timers that fired immediately before, in order. The other fields do not include them.
     #[serde(skip_serializing_if = "Vec::is_empty")]
     pub timers: Vec<ExplainedInput>,

@@ -77,6 +77,24 @@ impl RecordReader {
         Ok(Self::new(Source::RegularFile { file, size_bytes }, name, format))
     }
 
+    /// Copies a pipe to a temporary file, so that [`Self::rewind_file`] works. Must precede the first read.
+    pub fn spool_stream(mut self) -> anyhow::Result<Self> {
+        let Source::Stream(stream) = self.source.get_mut() else { return Ok(self) };
+        let mut copy_stream = || {
+            let mut file = tempfile::tempfile()?;
+            let size_bytes = io::copy(stream, &mut file)?;
+            file.rewind()
+                .map(|()| Source::RegularFile { file: RepeatableFile::new(file, 0), size_bytes })
+        };
+        let source = copy_stream()
+            .with_context(|| format!("cannot copy {} to a file in TMPDIR", self.name))?;
+        Ok(Self::new(source, self.name, self.format))
+    }
+
+    pub fn get_name(&self) -> &str {
+        &self.name
+    }
+
     /// Reads a regular file again, after its last record. Data that is added to the file later is
     /// not read, and any other change is an error, because the first pass has not checked it.
     pub fn rewind_file(&mut self) -> io::Result<()> {

@@ -26,6 +26,7 @@ pub struct OutputFollower {
     last_output: Option<Fingerprint>,
     /// The client's count of route changes before the last successful read. `None` before the first.
     verified_route_count: Option<u64>,
+    includes_imported: bool,
 }
 
 #[derive(Clone, Copy)]
@@ -50,7 +51,20 @@ impl Fingerprint {
 impl OutputFollower {
     pub(crate) fn new(client: Client, app: AppId, key: &str, next_offset: OutputOffset) -> Self {
         let key = key.to_owned();
-        Self { client, app, key, next_offset, last_output: None, verified_route_count: None }
+        Self {
+            client,
+            app,
+            key,
+            next_offset,
+            last_output: None,
+            verified_route_count: None,
+            includes_imported: false,
+        }
+    }
+
+    /// Selects whether [`Self::next_batch`] also returns imported outputs. By default it skips them.
+    pub fn with_imported(self, includes_imported: bool) -> Self {
+        Self { includes_imported, ..self }
     }
 
     /// Waits for at least one output. A cancelled or failed call loses none. Fails with
@@ -65,8 +79,15 @@ impl OutputFollower {
             let outputs =
                 client.read_outputs(*app, key, *next_offset, u32::MAX, FOLLOW_WAIT).await?;
             self.accept_page(&outputs, route_count).await?;
-            if outputs.iter().next().is_some() {
-                return Ok(outputs);
+            let mut selected = OutputBatch::default();
+            for output in outputs.iter() {
+                let output = output?;
+                if self.includes_imported || !output.is_imported {
+                    selected.push(&output);
+                }
+            }
+            if !selected.is_empty() {
+                return Ok(selected);
             }
         }
     }

@@ -111,7 +111,7 @@ impl Client {
             .then_some(pause.timer_count))
     }
 
-    async fn issue_directive(
+    pub(crate) async fn issue_directive(
         &self,
         app_name: &str,
         key: Option<&str>,

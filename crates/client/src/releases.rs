@@ -240,8 +240,8 @@ impl Client {
         context: ChangeContext,
     ) -> Result<(AppId, Deployment), Error> {
         // An older connection would omit the paths.
-        if change.check_allowed_changes(self.get_cluster_map().active_version).is_err() {
-            change.check_allowed_changes(self.fetch_cluster_map().await?.active_version)?;
+        if change.check_release_options(self.get_cluster_map().active_version).is_err() {
+            change.check_release_options(self.fetch_cluster_map().await?.active_version)?;
         }
         // The metadata group answers a deployment once its replicas have the module.
         let has_timed_out = AtomicBool::new(false);

@@ -28,7 +28,7 @@ pub enum Start {
     Cursor(Cursor),
 }
 
-/// The options of [`Client::subscribe`]. The default selects every retained output.
+/// The options of [`Client::subscribe`]. The default selects every retained output that is not imported.
 #[derive(Clone, Debug)]
 pub struct SubscribeOptions {
     pub start: Start,
@@ -39,12 +39,20 @@ pub struct SubscribeOptions {
     /// The size of the unconsumed outputs at which a shard pauses. It is less while the client has many
     /// subscriptions to the application.
     pub window_bytes_per_shard: u32,
+    /// Also selects the outputs of an imported history, on which another system has already acted.
+    pub includes_imported: bool,
 }
 
 impl Default for SubscribeOptions {
     fn default() -> Self {
         let (start, key_prefix, shards) = Default::default();
-        Self { start, key_prefix, shards, window_bytes_per_shard: 1 << 20 }
+        Self {
+            start,
+            key_prefix,
+            shards,
+            window_bytes_per_shard: 1 << 20,
+            includes_imported: false,
+        }
     }
 }
 
@@ -179,6 +187,7 @@ pub struct Subscription {
     cursor: Cursor,
     app: AppId,
     key_prefix: String,
+    includes_imported: bool,
     max_window_bytes: u32,
     /// Of `streams`.
     discard_count: u64,
@@ -222,6 +231,7 @@ impl Client {
             cursor: Cursor::new(&self.shared.cluster_id, app, &options.key_prefix),
             app,
             key_prefix: options.key_prefix.clone(),
+            includes_imported: options.includes_imported,
             discard_count: 0,
             max_window_bytes: options.window_bytes_per_shard.max(1),
         };
@@ -275,7 +285,15 @@ impl Subscription {
         let (inbox, discard_count) = (self.inbox.clone(), self.discard_count);
         let sink = Box::new(move |result| inbox.push_result(discard_count, result));
         let (app, key_prefix) = (self.app, self.key_prefix.clone());
-        let subscription = ShardSubscription { shard, app, key_prefix, start, credit_bytes, sink };
+        let subscription = ShardSubscription {
+            shard,
+            app,
+            key_prefix,
+            includes_imported: self.includes_imported,
+            start,
+            credit_bytes,
+            sink,
+        };
         self.client.get_driver(shard).send_command(move |core, _| core.subscribe(id, subscription));
     }
 

@@ -152,6 +152,14 @@ impl Applications {
         options.canary.as_ref().map_or(Ok(()), Canary::check_limits)?;
         let app = match map.find_application(name) {
             Ok(app) => {
+                if options.starts_import
+                    && !self.get_releases(app).0.is_empty()
+                    && self.find_cutover_time(app) != Some(None)
+                {
+                    return Err(Error::InvalidRequest(format!(
+                        "{name:?} already accepts live inputs, and only a new application can take an import; choose another name"
+                    )));
+                }
                 if self.get_releases(app).0.is_empty() && map.active_version >= FormatVersion::V4 {
                     check_first_deployment(name, options)?;
                 }
@@ -196,6 +204,7 @@ impl Applications {
             deployment.canary = options.canary.clone();
             deployment.allows_state_change = options.allows_state_change;
             deployment.allowed_changes = options.allowed_changes.clone();
+            deployment.starts_import = options.starts_import && releases.0.is_empty();
             deployment.app_name = name.to_owned();
             let earlier = releases.0.last().map(|last| &last.send_to);
             deployment.send_to = options.send_to.as_ref().or(earlier).cloned().unwrap_or_default();
@@ -210,6 +219,7 @@ impl Applications {
                 withdraws,
                 is_rollback,
                 has_earlier_module,
+                starts_import,
                 ..
             } = last.clone();
             let allows_state_change = last.allows_state_change || deployment.allows_state_change;
@@ -222,6 +232,7 @@ impl Applications {
                     allows_state_change,
                     is_rollback,
                     has_earlier_module,
+                    starts_import,
                     ..deployment.clone()
                 }
         });
@@ -291,6 +302,13 @@ impl Applications {
     ) -> Result<String, Error> {
         let app = map.find_application(name)?.0 as usize;
         let workloads = describe_workloads(name, directive.key.as_deref())?;
+        let mut directive = directive.clone();
+        if let DirectiveAction::FinishImport { cutover_time } = &mut directive.action {
+            if !self.check_cutover(name, AppId(app as u32), *cutover_time, time)? {
+                return Ok(String::new());
+            }
+            (*cutover_time, directive.key) = (cutover_time.or(Some(time)), None);
+        }
         let application = &mut map.applications[app];
         let id = DirectiveId(time.get_unsigned_micros()).max(application.latest_directive + 1);
         application.latest_directive = id;
@@ -304,6 +322,12 @@ impl Applications {
         Ok(match directive.action {
             DirectiveAction::Pause => format!("paused {workloads}"),
             DirectiveAction::Resume => format!("resumed {workloads}"),
+            DirectiveAction::FinishImport { cutover_time } => {
+                format!(
+                    "finished the import of {name} with cutover_time={}",
+                    cutover_time.unwrap_or(time)
+                )
+            }
             DirectiveAction::SkipInput {
                 expected_offset: Some(offset),
                 expected_timer_index: Some(ANY_TIMER_INDEX),
@@ -325,6 +349,37 @@ impl Applications {
         })
     }
 
+    /// Returns `None` if `app` did not begin with an import, and `Some(None)` while that is open.
+    fn find_cutover_time(&self, app: AppId) -> Option<Option<Timestamp>> {
+        let mut issued = self.directives.get(app.0 as usize).into_iter().flatten();
+        let cutover_time = issued.find_map(|issued| match issued.directive.action {
+            DirectiveAction::FinishImport { cutover_time } => cutover_time,
+            _ => None,
+        });
+        self.get_releases(app).0.first()?.starts_import.then_some(cutover_time)
+    }
+
+    /// Returns whether the import of `app` is open and can end at `requested`, and false if it has ended there.
+    fn check_cutover(
+        &self,
+        name: &str,
+        app: AppId,
+        requested: Option<Timestamp>,
+        time: Timestamp,
+    ) -> Result<bool, Error> {
+        let message = match (self.find_cutover_time(app), requested) {
+            (None, _) => format!("{name:?} was not deployed with --import"),
+            (Some(Some(actual)), Some(requested)) if actual != requested => {
+                format!("the import of {name:?} is already finished, with cutover_time={actual}")
+            }
+            (Some(None), Some(requested)) if requested > time => {
+                format!("cutover_time={requested} is in the future; the cluster's time is {time}")
+            }
+            (Some(actual), _) => return Ok(actual.is_none()),
+        };
+        Err(Error::InvalidRequest(message))
+    }
+
     /// Pauses or resumes the whole application if `lost` is its latest directive and left it in the other
     /// state. The id is kept, so that the shards which have applied `lost` skip it.
     pub(crate) fn restore_directive(
@@ -334,7 +389,9 @@ impl Applications {
     ) -> Option<String> {
         let application = map.applications.get(app.0 as usize)?;
         let issued = self.directives.get(app.0 as usize).into_iter().flatten();
-        let last = issued.map(|issued| &issued.directive).rfind(|last| last.key.is_none());
+        let last = issued.map(|issued| &issued.directive).rfind(|last| {
+            last.key.is_none() && !matches!(last.action, DirectiveAction::FinishImport { .. })
+        });
         let was_paused = last.is_some_and(|last| last.action == DirectiveAction::Pause);
         if id <= application.latest_directive || is_paused == was_paused {
             return None;
@@ -379,6 +436,9 @@ impl Applications {
         if !deployment.send_to.is_empty() {
             description += &format!("; it may send to {:?}", deployment.send_to);
         }
+        if deployment.starts_import {
+            description += "; it starts an import";
+        }
         if deployment.allows_state_change {
             description += "; it allows state changes";
         }
@@ -410,7 +470,13 @@ fn copy_deployment(
     name: &str,
     created_at: Timestamp,
 ) -> Deployment {
-    let mut copy = Deployment { canary: None, created_at, is_rollback: false, ..source.clone() };
+    let mut copy = Deployment {
+        canary: None,
+        created_at,
+        is_rollback: false,
+        starts_import: false,
+        ..source.clone()
+    };
     copy.limits = copy.limits.adopt_rules(map.active_version);
     if copy.has_v3_rules() {
         // A source of format version 1 has no name.

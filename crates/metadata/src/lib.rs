@@ -147,7 +147,7 @@ impl Metadata {
         active_version: FormatVersion,
         mut request: ChangeRequest,
     ) -> Result<(), Error> {
-        request.change.check_allowed_changes(active_version)?;
+        request.change.check_release_options(active_version)?;
         let is_repeated = self.state.find_known_result(request.change_id).is_some();
         let Some(module) = request.find_module() else {
             return self.propose_change(context, request);

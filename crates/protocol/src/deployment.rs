@@ -103,6 +103,9 @@ pub struct Deployment {
     /// See [`crate::release::Releases::has_earlier_module`]. `false` before format version 5.
     #[serde(default, with = "crate::version::since_v5")]
     pub has_earlier_module: bool,
+    /// Whether the application accepts only imported inputs until its import is finished. Only in the first deployment.
+    #[serde(default, with = "crate::version::since_v5")]
+    pub starts_import: bool,
 }
 
 impl Deployment {

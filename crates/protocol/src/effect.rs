@@ -71,12 +71,14 @@ pub enum InputCause<'a> {
         set_by: InputOffset,
         faulted_at: InputOffset,
     },
+    /// Fires the timers that are due by `due_by`, and no later one. It separates imported timers from live ones.
+    AdvanceTime { due_by: Timestamp },
 }
 
 impl InputCause<'_> {
     /// Returns whether the input exists only to make timers fire.
     pub fn fires_timers(self) -> bool {
-        matches!(self, Self::Timer { .. } | Self::RedriveTimers { .. })
+        matches!(self, Self::Timer { .. } | Self::RedriveTimers { .. } | Self::AdvanceTime { .. })
     }
 }
 
@@ -88,8 +90,9 @@ pub struct InputMarks {
     /// A restored cluster saved the input during its pause. The input precedes the timers that became
     /// due after this time.
     pub restored_time: Option<Timestamp>,
-    /// The time of an imported input in the system that it came from.
-    pub original_time: Option<Timestamp>,
+    /// Present for an imported input: the shard time at which it was saved. The timestamp of a record from a
+    /// file is its time in the system that it came from.
+    pub imported_at: Option<Timestamp>,
     /// The version of the application's tables that the input reads.
     pub table_version: Option<u64>,
     /// The number of the token that appended the input.
@@ -98,7 +101,7 @@ pub struct InputMarks {
 
 // No variant of `InputCause` has one of these indexes.
 const RESTORED_TIME_TAG: u8 = 0x7f;
-const ORIGINAL_TIME_TAG: u8 = 0x7e;
+const IMPORTED_AT_TAG: u8 = 0x7e;
 const TABLE_VERSION_TAG: u8 = 0x7d;
 const TOKEN_NUMBER_TAG: u8 = 0x7c;
 
@@ -106,7 +109,7 @@ impl InputMarks {
     #[inline]
     fn encode_into(&self, buffer: &mut Vec<u8>) {
         encode_mark(RESTORED_TIME_TAG, self.restored_time, buffer);
-        encode_mark(ORIGINAL_TIME_TAG, self.original_time, buffer);
+        encode_mark(IMPORTED_AT_TAG, self.imported_at, buffer);
         encode_mark(TABLE_VERSION_TAG, self.table_version, buffer);
         encode_mark(TOKEN_NUMBER_TAG, self.token_number, buffer);
     }
@@ -116,7 +119,7 @@ impl InputMarks {
     fn decode_prefix(bytes: &mut &[u8]) -> Self {
         Self {
             restored_time: decode_mark(RESTORED_TIME_TAG, bytes),
-            original_time: decode_mark(ORIGINAL_TIME_TAG, bytes),
+            imported_at: decode_mark(IMPORTED_AT_TAG, bytes),
             table_version: decode_mark(TABLE_VERSION_TAG, bytes),
             token_number: decode_mark(TOKEN_NUMBER_TAG, bytes),
         }
@@ -211,7 +214,7 @@ mod tests {
         for bits in 0..16 {
             let marks = InputMarks {
                 restored_time: (bits & 1 != 0).then_some(Timestamp(5)),
-                original_time: (bits & 2 != 0).then_some(Timestamp(-6)),
+                imported_at: (bits & 2 != 0).then_some(Timestamp(-6)),
                 table_version: (bits & 4 != 0).then_some(0x7c),
                 token_number: (bits & 8 != 0).then_some(u32::MAX),
             };

@@ -17,6 +17,7 @@ pub mod fault;
 pub mod history;
 pub mod idempotency_prefix;
 pub mod ids;
+pub mod import;
 pub mod input_digest;
 pub mod kafka;
 pub mod key_search;

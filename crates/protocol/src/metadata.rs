@@ -229,10 +229,15 @@ pub struct LostDirective {
 }
 
 impl Change {
-    /// See [`AllowedChanges::check_release`].
-    pub fn check_allowed_changes(&self, active_version: FormatVersion) -> Result<(), Error> {
+    /// Refuses the options of a release that `active_version` lacks. See [`AllowedChanges::check_release`].
+    pub fn check_release_options(&self, active_version: FormatVersion) -> Result<(), Error> {
         match self {
-            Self::Deploy { options, .. } => options.allowed_changes.check_release(active_version),
+            Self::Deploy { options, .. } => {
+                if options.starts_import {
+                    active_version.require(FormatVersion::V5, "an import")?;
+                }
+                options.allowed_changes.check_release(active_version)
+            }
             Self::Promote { allowed_changes, .. } | Self::Rollback { allowed_changes, .. } => {
                 allowed_changes.check_release(active_version)
             }

@@ -174,6 +174,10 @@ pub enum DirectiveAction {
         #[serde(default, with = "crate::version::since_v3")]
         expected_timer_index: Option<u32>,
     },
+    /// Ends the application's import, and has no key. The metadata group replaces `None` with its time.
+    FinishImport {
+        cutover_time: Option<Timestamp>,
+    },
 }
 
 /// As `expected_timer_index`, names the timer that has faulted, or else the input. From format
@@ -214,6 +218,9 @@ pub struct ApplicationStatus {
     /// Whether the stable deployment lacks the rules of the shard's active version.
     #[serde(default, with = "crate::version::since_v3")]
     pub has_old_rules: bool,
+    /// Present if the application began with an import.
+    #[serde(default, with = "crate::version::optional_since_v5")]
+    pub import: Option<crate::import::ImportStatus>,
 }
 
 /// Omits the kinds that the encoding's version lacks, so that an older client still gets a status.
@@ -241,5 +248,10 @@ impl ApplicationStatus {
         self.unmigrated_workload_count += shard.unmigrated_workload_count;
         self.effects.add_shard(&shard.effects);
         self.has_old_rules |= shard.has_old_rules;
+        match (&mut self.import, &shard.import) {
+            (Some(total), Some(import)) => total.add_shard(import),
+            (None, import) => self.import.clone_from(import),
+            (Some(_), None) => {}
+        }
     }
 }

@@ -132,6 +132,14 @@ pub struct InputRecord<'a> {
     pub cause: EncodedCause<'a>,
 }
 
+impl InputRecord<'_> {
+    /// Returns whether the input belongs to an import, as do the timers that precede it.
+    #[inline]
+    pub fn is_imported(&self) -> bool {
+        self.cause.get_marks().imported_at.is_some()
+    }
+}
+
 define_batch!(InputBatch of InputRecord);
 
 /// The content of an output.
@@ -166,6 +174,9 @@ pub struct OutputRecord<'a> {
     pub chain_check: Option<[u8; 4]>,
     #[serde(borrow)]
     pub body: OutputBody<'a>,
+    /// Whether its input belongs to an import. Another system has already acted on the output.
+    #[serde(default, with = "crate::version::since_v5")]
+    pub is_imported: bool,
 }
 
 define_batch!(OutputBatch of OutputRecord);
@@ -186,6 +197,9 @@ pub struct KeyedOutput<'a> {
     pub timer_id: Option<TimerId>,
     #[serde(borrow)]
     pub body: OutputBody<'a>,
+    /// Whether its input belongs to an import. Another system has already acted on the output.
+    #[serde(default, with = "crate::version::since_v5")]
+    pub is_imported: bool,
 }
 
 define_batch!(KeyedOutputBatch of KeyedOutput);

@@ -105,6 +105,9 @@ pub struct ReleaseOptions {
     /// See [`Deployment::allowed_changes`].
     #[serde(default, with = "crate::version::since_v5")]
     pub allowed_changes: AllowedChanges,
+    /// See [`Deployment::starts_import`]. Refused for an existing application unless its import is open.
+    #[serde(default, with = "crate::version::since_v5")]
+    pub starts_import: bool,
 }
 
 impl ReleaseOptions {

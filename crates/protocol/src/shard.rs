@@ -68,7 +68,14 @@ pub enum ShardRequest {
     GetStatus,
     /// Streams `Subscription` responses while the sum of their batch sizes is below the credit.
     /// The first response accepts `start` and can be empty.
-    Subscribe { app: AppId, key_prefix: String, start: SubscriptionStart, credit_bytes: u32 },
+    Subscribe {
+        app: AppId,
+        key_prefix: String,
+        start: SubscriptionStart,
+        credit_bytes: u32,
+        #[serde(default, with = "crate::version::since_v5")]
+        includes_imported: bool,
+    },
     /// Has no response.
     AddCredit { subscription: RequestId, credit_bytes: u32 },
     /// Has no response.
@@ -111,6 +118,8 @@ pub enum ShardRequest {
         #[serde(default, with = "crate::version::optional_since_v5")]
         extension: Option<crate::idempotency_prefix::PrefixExtension>,
     },
+    /// Returns `Imported`.
+    Import(crate::import::ImportRequest),
 }
 
 /// A batch of inputs. A retry repeats `producer`, `sequence` and `records` exactly and returns the
@@ -265,6 +274,7 @@ pub enum ShardResponse {
     ModuleRange(crate::blob::BlobRange),
     /// The read waits for the archive, which is answering. Its response follows under the same id.
     InProgress,
+    Imported(crate::import::ImportReceipt),
 }
 
 /// A workload's committed position and the nodes that serve it.

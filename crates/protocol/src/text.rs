@@ -1,6 +1,6 @@
 //! Text that users write: durations, times and files that may start with a byte order mark.
 
-use std::time::Duration;
+use std::{cell::OnceCell, time::Duration};
 
 use jiff::{
     SignedDuration, Span, SpanRelativeTo,
@@ -60,7 +60,12 @@ pub fn format_duration(duration: Duration) -> String {
 /// transition skips or repeats is an error. So is a date without a time, which can mean the start
 /// or the end of that day.
 pub fn parse_time(text: &str, timezone: Option<&str>) -> Result<Timestamp, Error> {
-    match parse_time_or_date(text, timezone)? {
+    parse_time_in_zone(text, timezone.map(parse_timezone).transpose()?.as_ref())
+}
+
+/// Like [`parse_time`], with a result of [`parse_timezone`].
+pub fn parse_time_in_zone(text: &str, zone: Option<&TimeZone>) -> Result<Timestamp, Error> {
+    match parse_time_or_date(text, zone)? {
         (time, None) => Ok(time),
         (_, Some(date)) => Err(Error::InvalidRequest(format!(
             "invalid time {text:?}: it has no time of day; pass \"{date} 23:59:59.999999\" for the \
@@ -71,26 +76,31 @@ pub fn parse_time(text: &str, timezone: Option<&str>) -> Result<Timestamp, Error
 
 /// Like [`parse_time`], for an inclusive lower bound. A date means its first microsecond.
 pub fn parse_start_time(text: &str, timezone: Option<&str>) -> Result<Timestamp, Error> {
-    Ok(parse_time_or_date(text, timezone)?.0)
+    Ok(parse_time_or_date(text, timezone.map(parse_timezone).transpose()?.as_ref())?.0)
 }
 
 /// Like [`parse_time`], for the exclusive lower bound of a period. A date means the last
 /// microsecond before it, so that the period includes the whole day.
 pub fn parse_period_start(text: &str, timezone: Option<&str>) -> Result<Timestamp, Error> {
-    let (time, date) = parse_time_or_date(text, timezone)?;
+    let (time, date) =
+        parse_time_or_date(text, timezone.map(parse_timezone).transpose()?.as_ref())?;
     Ok(Timestamp(time.0 - i64::from(date.is_some())))
 }
 
 /// If `text` has no time of day, returns the start of its date, and that date.
 fn parse_time_or_date(
     text: &str,
-    timezone: Option<&str>,
+    zone: Option<&TimeZone>,
 ) -> Result<(Timestamp, Option<Date>), Error> {
     let create_error =
         |reason: String| Error::InvalidRequest(format!("invalid time {text:?}: {reason}"));
-    let (normalized, abbreviation) = normalize_time(text);
-    let zone = timezone.map(parse_timezone).transpose()?;
-    let pieces = Pieces::parse(&normalized).map_err(|_| {
+    let (normalized, mut abbreviation) = (OnceCell::new(), None);
+    let parse_normalized = |_| {
+        let time;
+        (time, abbreviation) = normalize_time(text);
+        Pieces::parse(normalized.get_or_init(|| time))
+    };
+    let pieces = Pieces::parse(text).or_else(parse_normalized).map_err(|_| {
         create_error(
             "expected RFC 3339, such as 2027-01-07T10:31:00Z, or a local time, such as \
              \"2027-01-07 10:31\", with a timezone"
@@ -98,7 +108,10 @@ fn parse_time_or_date(
         )
     })?;
     // As in 2027-01-07T10:31[Europe/Berlin].
-    let zone = pieces.to_time_zone().map_err(|error| create_error(error.to_string()))?.or(zone);
+    let zone = pieces
+        .to_time_zone()
+        .map_err(|error| create_error(error.to_string()))?
+        .or_else(|| zone.cloned());
     let local_time = pieces.date().to_datetime(pieces.time().unwrap_or_default());
     let resolve_abbreviation = |name| {
         let offset = zone.as_ref().and_then(|zone| find_abbreviated_offset(zone, local_time, name));
@@ -171,7 +184,7 @@ fn find_abbreviated_offset(zone: &TimeZone, local_time: DateTime, name: &str) ->
 }
 
 /// Accepts no POSIX rule, in which `UTC+2` is two hours behind UTC.
-fn parse_timezone(name: &str) -> Result<TimeZone, Error> {
+pub fn parse_timezone(name: &str) -> Result<TimeZone, Error> {
     let parse_offset = |name| DateTimeParser::new().parse_time_zone(normalize_offset(name)?).ok();
     TimeZone::get(name.trim()).ok().or_else(|| parse_offset(name.trim())).ok_or_else(|| {
         Error::InvalidRequest(format!(

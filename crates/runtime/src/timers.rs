@@ -119,7 +119,10 @@ fn list_changes(effects: &[u8]) -> impl Iterator<Item = (TimerId, Option<Timesta
 
 /// Returns the latest deadline of the timers that precede `input`.
 fn get_due_time(input: &InputRecord<'_>) -> Timestamp {
-    input.cause.find_restored_time().unwrap_or(input.timestamp)
+    match input.cause.decode() {
+        Ok(Some(InputCause::AdvanceTime { due_by })) => due_by,
+        _ => input.cause.find_restored_time().unwrap_or(input.timestamp),
+    }
 }
 
 impl TimerTable {

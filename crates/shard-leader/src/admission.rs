@@ -18,6 +18,8 @@ use tailfold_protocol::{
 use tailfold_service::{Context, Session, get_application_name};
 use tailfold_shard_state::ShardState;
 
+use crate::import_admission::{check_import_request, require_finished_import};
+
 const MAX_REPORTED_ERROR_BYTES: usize = 4 << 10;
 
 pub fn check_request(
@@ -44,7 +46,7 @@ pub fn check_request(
             check_disks(context)
         }
         ShardRequest::Append(append) => {
-            check_records(context, state, session, &append.records)?;
+            check_records(context, state, session, &append.records, Error::InvalidRequest)?;
             // After this error, a gateway sends the appends of its other callers again by themselves.
             check_resends(map, state, &append.records)
         }
@@ -52,8 +54,8 @@ pub fn check_request(
             check_kafka_access(session)?;
             match &**command {
                 KafkaCommand::AppendPart(part) => {
-                    check_records(context, state, session, &part.records)?;
                     // A final error would make the producer renumber its batches.
+                    check_records(context, state, session, &part.records, Error::Unavailable)?;
                     check_resends(map, state, &part.records)
                         .map_err(|error| Error::Unavailable(error.to_string()))
                 }
@@ -73,6 +75,10 @@ pub fn check_request(
         }
         ShardRequest::Read { workload: WorkloadRef::Key { app, key }, query } => {
             session.authorize_workloads(map, select_action(query), *app, key)?;
+            if let WorkloadQuery::OffsetAtTime { time: Some(_) } = query {
+                require_finished_import(state, *app, "past states")
+                    .map_err(Error::InvalidRequest)?;
+            }
             check_shard(context, *app, key)
         }
         ShardRequest::Read { workload: WorkloadRef::Index(_), .. } => match session.peer.role {
@@ -102,6 +108,16 @@ pub fn check_request(
                 ShardRequest::RecordPrefix { .. } => check_disks(context),
                 _ => Ok(()),
             }
+        }
+        ShardRequest::Import(import) => {
+            session.authorize_action(
+                map,
+                Action::Administer,
+                Scope::Application(get_application_name(map, import.app)?),
+            )?;
+            check_installation(context, state, import.app)?;
+            check_import_request(state, import, |key| check_shard(context, import.app, key))?;
+            check_disks(context)
         }
         ShardRequest::GetRedriveCounts { app, .. } => {
             authorize_application(map, session, Action::Administer, *app)
@@ -226,11 +242,13 @@ pub fn check_group_growth(
     Ok(())
 }
 
+/// `build_import_error` converts the refusal of an application whose import is open.
 fn check_records(
     context: &Context<'_>,
     state: &ShardState,
     session: &Session,
     records: &AppendBatch,
+    build_import_error: fn(String) -> Error,
 ) -> Result<(), Error> {
     Error::check_size("the batch", records.get_size_bytes(), MAX_APPEND_BATCH_BYTES)?;
     let map = context.cluster_map;
@@ -244,6 +262,8 @@ fn check_records(
             session.authorize_workloads(map, Action::Append, record.app, record.key)?;
             check_installation(context, state, record.app)?;
             check_restore_drain(map, state, record.app)?;
+            require_finished_import(state, record.app, "live inputs")
+                .map_err(build_import_error)?;
             checked_app = Some(record.app);
         }
     }
@@ -319,6 +339,8 @@ fn check_delivery(
         return Err(Error::PermissionDenied("only log nodes deliver messages".into()));
     }
     check_installation(context, state, delivery.channel.receiver)?;
+    require_finished_import(state, delivery.channel.receiver, "live inputs")
+        .map_err(Error::Unavailable)?;
     if state.channels.delivered.compare_sender_history(delivery).is_lt() {
         return Err(Error::Unavailable(format!(
             "an override has replaced the sender's history of shard {}",

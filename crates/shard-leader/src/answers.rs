@@ -3,7 +3,7 @@
 use std::{borrow::Cow, ops::Range, time::Duration};
 
 use tailfold_protocol::{
-    AppId, Error, InputOffset, OutputOffset, OutputSequence, Timestamp, WorkloadIndex,
+    Error, InputOffset, OutputOffset, OutputSequence, Timestamp, WorkloadIndex,
     access::Grant,
     deployment::Deployment,
     kafka::{KafkaQuery, KafkaResponse, OutputTarget},
@@ -23,6 +23,7 @@ use crate::{
     reads::{PendingRead, WaitCondition},
     scans::WorkloadSelection,
     status::Describer,
+    subscriptions::OutputScope,
 };
 
 const MAX_INCIDENT_COUNT: usize = 256;
@@ -34,7 +35,12 @@ pub enum Answer {
     ListWorkloads(WorkloadSelection),
     WaitForOutput(WaitCondition, Duration),
     LiveQuery(WorkloadIndex, bytes::Bytes),
-    Subscribe { app: AppId, key_prefix: String, from: Range<OutputSequence>, credit_bytes: u32 },
+    Subscribe {
+        scope: OutputScope,
+        key_prefix: String,
+        from: Range<OutputSequence>,
+        credit_bytes: u32,
+    },
 }
 
 /// Returns `deployment` of `app` without the names and keys outside the scope of `grant`.
@@ -124,17 +130,18 @@ pub fn select_answer(
         ShardRequest::GetStatus | ShardRequest::BeginEpoch => {
             ShardResponse::Status(Box::new(describer.describe_shard()))
         }
-        ShardRequest::Subscribe { app, key_prefix, start, credit_bytes } => {
+        ShardRequest::Subscribe { app, key_prefix, start, credit_bytes, includes_imported } => {
             let outputs = state.get_readable_outputs(store, describer.get_horizon_start());
             let shard = (describer.context.group, outputs);
             let from = state.resolve_subscription_start(
                 store,
                 shard,
-                (*app, key_prefix),
+                (*app, key_prefix, *includes_imported),
                 start.clone(),
             )?;
-            let (app, key_prefix, credit_bytes) = (*app, key_prefix.clone(), *credit_bytes);
-            return Ok(Answer::Subscribe { app, key_prefix, from, credit_bytes });
+            let scope = OutputScope { app: *app, includes_imported: *includes_imported };
+            let (key_prefix, credit_bytes) = (key_prefix.clone(), *credit_bytes);
+            return Ok(Answer::Subscribe { scope, key_prefix, from, credit_bytes });
         }
         ShardRequest::KafkaQuery(query) => {
             ShardResponse::Kafka(Box::new(answer_kafka_query(describer, store, query)))
@@ -145,6 +152,7 @@ pub fn select_answer(
         | ShardRequest::Append(_)
         | ShardRequest::DeliverMessages(_)
         | ShardRequest::Redrive(_)
+        | ShardRequest::Import(_)
         | ShardRequest::ReportWait(_)
         | ShardRequest::ExchangeHeartbeat(_)
         | ShardRequest::ListHeartbeats

@@ -12,6 +12,7 @@ mod branch_start;
 mod calls;
 mod configuration;
 mod gateway_heartbeats;
+mod import_admission;
 mod key_queries;
 mod key_reader;
 mod latency;

@@ -48,6 +48,7 @@ pub enum CommandResult<'a> {
     Redriven(Result<Vec<(InputOffset, InputOrigin)>, Error>),
     /// With the receiving application.
     Delivered(AppId, DeliveryReceipt),
+    Imported(Result<tailfold_protocol::import::ImportReceipt, Error>),
 }
 
 /// Receives the effects of an entry in commit order. Each `Workload` includes the effect.
@@ -201,6 +202,10 @@ impl ShardState {
                 }
                 Command::RecordPrefix { prefix, file_hash, extension } => {
                     self.record_prefix(&prefix, file_hash, extension)
+                }
+                Command::Import(request) => {
+                    let result = self.apply_import(&request, store, observer);
+                    observer.handle_result(CommandResult::Imported(result));
                 }
                 Command::SetSlowdown(period) => self.slowdown = Some(period),
                 Command::SetRetention { map_version, retention } => {
@@ -406,11 +411,27 @@ impl ShardState {
         Ok(AppendOutcome::Saved { offset })
     }
 
-    /// Appends `data` to a workload's input log.
+    /// Appends `input` to a workload's input log. See [`crate::import`] for an input that follows an imported one.
     #[inline]
     pub(crate) fn save_input(
         &mut self,
         index: WorkloadIndex,
+        input: (EncodedCause<'_>, &[u8]),
+        store: &mut GroupStore,
+        observer: &mut impl ApplyObserver,
+    ) -> InputOffset {
+        if self.workloads[index].is_in_imported_range() {
+            return self.save_after_imported_input(index, input, store, observer);
+        }
+        self.store_input(index, self.time, input, store, observer)
+    }
+
+    /// `timestamp` is the shard time, or an original time while the application's import is open.
+    #[inline]
+    pub(crate) fn store_input(
+        &mut self,
+        index: WorkloadIndex,
+        timestamp: Timestamp,
         (cause, data): (EncodedCause<'_>, &[u8]),
         store: &mut GroupStore,
         observer: &mut impl ApplyObserver,
@@ -418,14 +439,16 @@ impl ShardState {
         self.admit_input(index, observer);
         let mut marked_cause = Vec::new();
         let cause = match self.restore_pause {
-            Some(pause) => cause.mark_restored(pause.restored_time, &mut marked_cause),
-            None => cause,
+            Some(pause) if !self.is_import_open(self.workloads[index].app) => {
+                cause.mark_restored(pause.restored_time, &mut marked_cause)
+            }
+            _ => cause,
         };
         let workload = self.workloads.get_mut(index).expect("the caller found or created it");
         let releases = Releases(&self.deployments[workload.app.0 as usize]);
         workload.add_boundaries(releases, self.active_version);
         let offset = workload.add_input(self.time, self.active_version);
-        let input = InputRecord { offset, timestamp: self.time, data, cause };
+        let input = InputRecord { offset, timestamp, data, cause };
         store.append_input(index, &input);
         if self.active_version >= FormatVersion::V2 {
             let stall = self.time.duration_since(workload.last_progress_at);
@@ -531,9 +554,11 @@ impl ShardState {
             let ends_step = output_index + 1 == output_count
                 && output.input_index + 1 == step.input_count
                 && step.get_end().timer_count == 0;
+            let input_offset = step.expected.next_input_offset + u64::from(output.input_index);
             let record = OutputRecord {
                 offset: step.expected.output_tail + output_index,
-                input_offset: step.expected.next_input_offset + u64::from(output.input_index),
+                input_offset,
+                is_imported: workload.is_imported_input(input_offset),
                 timer_id: output.timer_id,
                 chain_check: ends_step.then(|| step.chain_hash.get_prefix()),
                 body: output.body,
@@ -543,7 +568,9 @@ impl ShardState {
             let is_rejection = matches!(output.body, OutputBody::Rejected { .. });
             self.counters.rejection_count += u64::from(is_rejection);
             store.append_output(step.workload, sequence, is_v3.then_some(time_ms), &record);
-            if self.active_version >= FormatVersion::V2 {
+            if record.is_imported {
+                self.kafka.watermarks.record_imported_output(sequence);
+            } else if self.active_version >= FormatVersion::V2 {
                 let times = is_v3.then_some(&self.output_times);
                 self.kafka.watermarks.record_output(workload.app, sequence, times);
             }

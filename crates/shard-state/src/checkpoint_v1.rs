@@ -194,6 +194,7 @@ impl From<WorkloadV1> for Workload {
             timers: None,
             output_runs: Default::default(),
             waiting_message_count: 0,
+            import: None,
             input_digests: Default::default(),
             revision: Default::default(),
             control: None,

@@ -171,6 +171,8 @@ pub enum Command {
     PauseWrongState {
         workload: WorkloadIndex,
     },
+    /// The leader has checked each record's encoding, limits and shard.
+    Import(tailfold_protocol::import::ImportRequest),
 }
 
 impl Command {
@@ -216,6 +218,7 @@ impl Command {
                 Self::DeliverMessages(delivery) => delivery.messages.get_size_bytes(),
                 Self::FireTimers { timers, .. } => size_of_val(timers.as_slice()),
                 Self::Redrive(redrive) => redrive.inputs.get_size_bytes(),
+                Self::Import(request) => request.get_size_bytes(),
                 _ => self.get_records().map_or(0, AppendBatch::get_size_bytes),
             }
     }

@@ -16,6 +16,7 @@ mod control;
 mod delta_chain;
 mod effects;
 mod entry_compression;
+mod import;
 mod input_digests;
 mod kafka;
 mod keys;

@@ -126,6 +126,8 @@ impl SpeculativeInputs {
             | Command::RemoveMessages { .. }
             | Command::SetDirectory { .. }
             | Command::SetPlacement(_) => {}
+            // No predicted input belongs to an application whose import is open.
+            Command::Import(_) => {}
         }
     }
 
@@ -271,6 +273,7 @@ impl SpeculativeInputs {
     ) -> bool {
         let workload @ Workload { app, key, .. } = &state.workloads[index];
         if workload.needs_boundary(state.get_releases(*app))
+            || workload.is_in_imported_range()
             || (!self.unpredicted_workloads.is_empty()
                 && self.unpredicted_workloads.contains_key(&fingerprint_workload(*app, key)))
         {

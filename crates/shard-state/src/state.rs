@@ -68,6 +68,8 @@ pub struct ShardState {
     pub slowdown: Option<Period>,
     #[serde(default, with = "tailfold_protocol::version::since_v4")]
     pub time_jumps: TimeJumps,
+    #[serde(default, with = "tailfold_protocol::version::since_v5")]
+    pub(crate) imports: BTreeMap<AppId, crate::import::ApplicationImport>,
 }
 
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
@@ -137,10 +139,13 @@ impl ShardState {
         &self,
         store: &GroupStore,
         (shard, outputs): (GroupId, OutputRange),
-        (app, key_prefix): (AppId, &str),
+        (app, key_prefix, includes_imported): (AppId, &str, bool),
         start: SubscriptionStart,
     ) -> Result<Range<OutputSequence>, Error> {
-        let (watermarks, mut unverified_from) = (&self.kafka.watermarks, None);
+        // The shard's watermarks omit imported outputs. Empty ones exclude no sequence.
+        let empty_watermarks = Default::default();
+        let watermarks = if includes_imported { &empty_watermarks } else { &self.kafka.watermarks };
+        let mut unverified_from = None;
         let is_refused = |from| {
             if key_prefix.is_empty() {
                 return true;

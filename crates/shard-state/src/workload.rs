@@ -67,6 +67,9 @@ pub struct Workload {
     /// A lower bound on the messages among the waiting inputs.
     #[serde(default, with = "tailfold_protocol::version::since_v4")]
     pub waiting_message_count: u32,
+    /// Present if the first input was imported.
+    #[serde(default, with = "tailfold_protocol::version::since_v5")]
+    pub(crate) import: Option<Box<crate::import::WorkloadImport>>,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -135,6 +138,7 @@ impl Workload {
             timers: None,
             output_runs: OutputRuns::default(),
             waiting_message_count: 0,
+            import: None,
             snapshots: Box::new(SnapshotState { latest_at: time, ..SnapshotState::default() }),
         }
     }

@@ -17,6 +17,7 @@ mod check;
 mod faults;
 mod guest;
 mod health;
+mod imports;
 mod kafka;
 mod old_deployments;
 mod pauses;
@@ -112,6 +113,9 @@ pub fn run_variant(seed: u64, variant: Variant) -> Result<RunSummary, Violation>
 fn run_round(simulation: &mut Simulation) -> Result<(), Violation> {
     simulation.traffic.next_operation_at = Some(simulation.world.scheduler.now);
     simulation.set_kafka_traffic(true);
+    if simulation.profile.variant.has_imports() {
+        simulation.start_import()?;
+    }
     simulation.start_faults();
     simulation.set_clocks_back();
     simulation.run_upgrade(simulation.profile.fault_duration)?;
@@ -145,7 +149,7 @@ fn run_round(simulation: &mut Simulation) -> Result<(), Violation> {
 }
 
 fn summarize_run(
-    Simulation { world, history, faults, kafka, payments, restores, transfers, .. }: &Simulation,
+    Simulation { world, history, faults, imports, kafka, payments, restores, transfers, .. }: &Simulation,
 ) -> RunSummary {
     let acknowledged =
         history.appends.iter().filter(|append| append.state == AppendState::Acknowledged);
@@ -195,6 +199,7 @@ fn summarize_run(
         )
         .chain(kafka.iter().flat_map(kafka::KafkaClients::list_counts))
         .chain(payments.list_counts())
+        .chain(imports.list_counts())
         .chain(restores.counts.iter().map(|(name, count)| ((*name).to_owned(), *count)))
         .chain(fault_counts)
         .chain(trigger_counts);

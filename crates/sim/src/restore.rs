@@ -176,7 +176,7 @@ impl Simulation {
         if self.profile.variant.has_payments() {
             map.start_restore_pause(restore.config.time, RestorePhase::Paused);
             self.payments.record_restore(restore.config.time);
-        } else if self.profile.variant.has_transfers() {
+        } else if self.profile.variant.has_transfers() || self.profile.variant.has_imports() {
             map.start_restore_pause(restore.config.time, RestorePhase::Paused);
         }
         config.initial_map = map.into();
@@ -239,6 +239,8 @@ impl Simulation {
             self.run_restore_pause()?;
         } else if self.profile.variant.has_transfers() {
             self.run_paused_transfers()?;
+        } else if self.profile.variant.has_imports() {
+            self.continue_imports()?;
         }
         // This node has not copied its files when the operator deletes the source.
         let mut absent_node = None;

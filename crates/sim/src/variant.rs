@@ -52,14 +52,26 @@ pub enum Variant {
     RestoredPayments,
     /// Like `restore`, on links of 12 Mbit/s and disks of 3,000 operations/s
     LimitedDevices,
+    /// In each round, a new application imports a history in interrupted runs, and goes live
+    Imports,
+    /// Both `restore` and `imports`, which continue in each restored cluster
+    RestoredImports,
 }
 
 impl Variant {
     pub(crate) fn has_restores(self) -> bool {
         matches!(
             self,
-            Self::Restore | Self::RestoredTransfers | Self::RestoredPayments | Self::LimitedDevices
+            Self::Restore
+                | Self::RestoredTransfers
+                | Self::RestoredPayments
+                | Self::LimitedDevices
+                | Self::RestoredImports
         )
+    }
+
+    pub(crate) fn has_imports(self) -> bool {
+        matches!(self, Self::Imports | Self::RestoredImports)
     }
 
     pub(crate) fn has_payments(self) -> bool {
@@ -93,6 +105,8 @@ impl Variant {
             | Self::LimitedDevices
             | Self::Waits
             | Self::Runaway
+            | Self::Imports
+            | Self::RestoredImports
             | Self::RestoredTransfers => None,
             Self::KeepsInstance => Some(SpeculationDefect::KeepsInstance),
             Self::KeepsInstanceInJob => Some(SpeculationDefect::KeepsInstanceInJob),

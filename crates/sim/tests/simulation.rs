@@ -167,3 +167,13 @@ fn credits_every_capture_once_despite_rejections_and_restores() {
     }
     assert!(totals.iter().all(|total| *total > 100), "{totals:?}");
 }
+
+#[test]
+fn imports_each_record_once_and_repeats_no_payout_of_the_old_system() {
+    let mut summaries = run_seeds(0..30, Variant::Imports);
+    summaries.extend(run_seeds(30..36, Variant::RestoredImports));
+    for (name, min_count) in [("compared payouts", 10_000), ("continued files", 3)] {
+        let count: u64 = summaries.iter().map(|summary| summary.counts[name]).sum();
+        assert!(count >= min_count, "{name}: {count}");
+    }
+}

@@ -57,6 +57,9 @@ pub struct ApplicationHealth {
     pub pending_message_count: u64,
     /// For each receiving application, the oldest message that is refused or overdue.
     pub undelivered_messages: Vec<UndeliveredReport>,
+    /// Present if the application began with an import.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub import: Option<crate::ImportReport>,
 }
 
 impl From<ApplicationStatus> for ApplicationHealth {
@@ -73,6 +76,7 @@ impl From<ApplicationStatus> for ApplicationHealth {
             redriven_input_count: status.redriven_input_count,
             unmigrated_workload_count: status.unmigrated_workload_count,
             has_old_rules: status.has_old_rules,
+            import: status.import.map(Into::into),
             pending_timer_count: status.effects.pending_timer_count,
             pending_message_count: status.effects.pending_message_count,
             undelivered_messages: status.effects.undelivered.into_iter().map(Into::into).collect(),

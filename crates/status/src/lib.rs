@@ -8,6 +8,7 @@ mod cluster;
 mod degradation;
 mod diagnosis;
 mod gateways;
+mod import;
 mod kafka;
 mod load;
 mod message_losses;
@@ -18,6 +19,7 @@ mod versions;
 mod waits;
 mod workload;
 
+pub use self::import::{ImportReport, IncompleteFile};
 pub use applications::{
     ApplicationHealth, ApplicationReport, PauseReport, list_application_reports,
 };

@@ -17,6 +17,8 @@ use tailfold_protocol::{
 
 /// The `sequence` that tells a delta from a snapshot's chunk.
 pub(crate) const DELTA_MARK: u16 = 1;
+/// Set in the stored commit time of an imported output. No time in milliseconds has this bit.
+pub(crate) const IMPORTED_OUTPUT_FLAG: u64 = 1 << 55;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) enum Stream {

@@ -15,7 +15,7 @@ use crate::{
     Expiry, MAX_READ_BYTES, MAX_SEQUENCE_READ_BYTES, Query, ReadResult, SequencedOutput,
     SequencedOutputBatch, StorageError,
     memtable::Memtable,
-    record::{Bound, DELTA_MARK, Record, Stream, Tail, Tails, Visitor},
+    record::{Bound, DELTA_MARK, IMPORTED_OUTPUT_FLAG, Record, Stream, Tail, Tails, Visitor},
     segment::{
         Access, ReadGuard, Scan, ScanEnd, Segment, SegmentReader, Stage, count_bases, read_tails,
     },
@@ -560,9 +560,14 @@ fn decode_timed_output<'a>(
 ) -> Result<(OutputRecord<'a>, Option<u64>), DecodeError> {
     let mut remainder = record.payload;
     let (chain_check, body) = decode_prefix(&mut remainder)?;
-    let commit_time_ms =
+    let flagged_time: Option<u64> =
         (!remainder.is_empty()).then(|| decode_prefix(&mut remainder)).transpose()?;
     let timer_id = (!remainder.is_empty()).then(|| decode_value(remainder)).transpose()?;
     let (offset, input_offset) = (OutputOffset(record.id.key), InputOffset(record.id.order));
-    Ok((OutputRecord { offset, input_offset, timer_id, chain_check, body }, commit_time_ms))
+    let is_imported = flagged_time.is_some_and(|time| time & IMPORTED_OUTPUT_FLAG != 0);
+    let commit_time_ms = flagged_time.map(|time| time & !IMPORTED_OUTPUT_FLAG);
+    Ok((
+        OutputRecord { offset, input_offset, timer_id, chain_check, body, is_imported },
+        commit_time_ms,
+    ))
 }

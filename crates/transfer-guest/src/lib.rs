@@ -5,6 +5,8 @@
 //! below 64 fires once, only while it is pending, and not before its latest deadline. Each output also
 //! has its time and the module's version, so it shows the order of timers, inputs and migrations.
 
+pub mod payouts;
+
 /// The name under which the module must be deployed.
 pub const APP_NAME: &str = "transfers";
 

@@ -6,6 +6,7 @@ from ._producer import PendingAppend, Producer
 from ._types import (
     CallResult,
     Fault,
+    ImportedFile,
     Input,
     LiveState,
     Output,
@@ -23,6 +24,7 @@ __all__ = [
     "CallResult",
     "Client",
     "Fault",
+    "ImportedFile",
     "Input",
     "LiveState",
     "Outcome",

@@ -23,6 +23,7 @@ from ._types import (
     CallResult,
     Fault,
     FaultAction,
+    ImportedFile,
     Input,
     LiveState,
     Output,
@@ -54,6 +55,7 @@ def _is_read_failure(error: TailfoldError, stream_duration_s: float) -> bool:
 
 # A deployment's dry run or a redrive can read every workload of the application.
 _SCAN_TIMEOUT_S = 600.0
+_MAX_IMPORT_BYTES = 64 << 20
 
 
 def _build_path(app: str, key: str | None = None, resource: str = "", /, **query: object) -> str:
@@ -153,6 +155,7 @@ class Client:
         canary_percent: float | None = None,
         canary_key: str | None = None,
         send_to: str | list[str] | None = None,
+        starts_import: bool = False,
         **limits: int,
     ) -> int:
         """Deploys a WebAssembly module, in binary or text format. Returns the deployment id.
@@ -161,9 +164,15 @@ class Client:
         failed migration, unless `allow_state_change` is set, and for a new trap, unless
         `allow_new_traps` is set. It accepts changes at the JSON Pointers in `allow_change`, in
         which `*` is any name or index. `limits` has the HTTP API's names, such as `gas_per_input`.
+        `starts_import` creates an application that takes its history from `import_file`.
         """
         query = _build_allowances(allow_change, allow_state_change, allow_new_traps)
-        query |= {"on_limit": on_limit, "on_trap": on_trap, **limits}
+        query |= {
+            "on_limit": on_limit,
+            "on_trap": on_trap,
+            "import": starts_import or None,
+            **limits,
+        }
         if send_to is not None:
             query["send_to"] = (send_to if isinstance(send_to, str) else ",".join(send_to)) or app
         path = _build_path(app, None, "", canary=canary_percent, canary_key=canary_key, **query)
@@ -206,6 +215,47 @@ class Client:
         path = _build_path(app, None, "/rollback", **query)
         report = json.loads(self._post_once(app, path, _SCAN_TIMEOUT_S, idempotency_key))
         return Rollback(report["deployment"], report.get("forecast"))
+
+    def import_file(
+        self,
+        app: str,
+        path: str | os.PathLike[str],
+        *,
+        key_field: str,
+        time_field: str,
+        time_unit: Literal["s", "ms", "us", "ns"] | None = None,
+        timezone: str | None = None,
+    ) -> ImportedFile:
+        """Saves each line of a JSON Lines file of up to 64 MiB once, with its original time.
+
+        An invalid line raises an error that names it, and nothing is saved. After any other
+        failure, a call with the same file saves the missing records.
+        """
+        query = {"key_field": key_field, "time_field": time_field, "time_unit": time_unit}
+        url = _build_path(app, None, "/import", name=os.fspath(path), timezone=timezone, **query)
+        with open(path, "rb") as file:
+            if (size_bytes := os.fstat(file.fileno()).st_size) > _MAX_IMPORT_BYTES:
+                raise ValueError(
+                    f"{path} has {size_bytes} bytes, and a gateway takes {_MAX_IMPORT_BYTES}: "
+                    "split it between lines, or use `tailfold import`"
+                )
+            body = file.read()
+        report = json.loads(self._send_request("POST", url, body, _SCAN_TIMEOUT_S))
+        return ImportedFile(*(report[name] for name in ImportedFile._fields))
+
+    def abandon_import_file(self, app: str, file_id: str) -> None:
+        """Gives up the remaining records of an incomplete file."""
+        self._send_request("POST", _build_path(app, None, "/import/abandon", file_id=file_id))
+
+    def finish_import(self, app: str, cutover_time: datetime | None = None) -> datetime:
+        """Makes `app` live, and returns the cutover time, which by default is the current time.
+
+        The timers that were due by then count as imported.
+        """
+        path = _build_path(
+            app, None, "/import/finish", cutover_time=_format_time("cutover_time", cutover_time)
+        )
+        return datetime.fromisoformat(json.loads(self._send_request("POST", path))["cutover_time"])
 
     def pause(self, app: str, key: str | None = None) -> None:
         """Stops processing the workload `key`, or all of `app`. Inputs are still saved."""
@@ -353,17 +403,20 @@ class Client:
         partition: int | None = None,
         partition_count: int | None = None,
         follow: bool = True,
+        include_imported: bool = False,
     ) -> Iterator[OutputBatch]:
         """Yields each output of `app` once, from `cursor` or else from `start`.
 
         It reconnects by itself. The first batch is empty, and so is one every 5 s while there are
         no outputs. With `follow=False` it ends after the outputs that are already committed.
         After a change of `partition_count`, join the cursors of all former partitions with commas.
+        The outputs of an imported history are skipped unless `include_imported` is set.
         """
         backoff: Backoff | None = None
         while True:
             query: dict[str, object] = {"cursor": cursor} if cursor else {"start": start}
             query |= {"partition": partition, "partition_count": partition_count}
+            query["include_imported"] = include_imported or None
             path = _build_path(
                 app, None, "/outputs", follow=str(follow).lower(), key_prefix=key_prefix, **query
             )

@@ -35,9 +35,13 @@ class _InputFields(NamedTuple):
 
 
 class Input(_InputFields):
-    """One input. `cause` describes a timer or a message, and is not an item of the tuple."""
+    """One input. `cause` describes a timer or a message, and is not an item of the tuple.
+
+    Neither is `imported_at`, the time at which an imported input was saved.
+    """
 
     cause: dict[str, Any] | None = None
+    imported_at: datetime | None = None
 
 
 class _OutputFields(NamedTuple):
@@ -52,10 +56,11 @@ class Output(_OutputFields):
     """One output. If the guest rejected the input, `data` is None and `rejection` is the reason.
 
     `timer_id` is set if the output is that of a timer which preceded the input, and is not an item
-    of the tuple.
+    of the tuple. Neither is `is_imported`, which marks an output of an imported history.
     """
 
     timer_id: int | None = None
+    is_imported: bool = False
 
 
 class _FaultFields(NamedTuple):
@@ -140,6 +145,15 @@ class WorkloadInfo(NamedTuple):
     output_tail: int
 
 
+class ImportedFile(NamedTuple):
+    """A file of which every record is saved. Earlier calls had saved `skipped_count` of them."""
+
+    file_id: str
+    record_count: int
+    skipped_count: int
+    key_count: int
+
+
 class Rollback(int):
     """The id of a rollback's deployment, with a forecast of the workloads that will pause."""
 
@@ -179,6 +193,8 @@ def parse_input(line: dict[str, Any]) -> Input:
     record = Input(line["offset"], timestamp, a2b_base64(line["data"]))
     if "cause" in line:
         record.cause = line["cause"]
+    if "imported_at" in line:
+        record.imported_at = datetime.fromisoformat(line["imported_at"])
     return record
 
 
@@ -189,6 +205,8 @@ def parse_output(key: str, line: dict[str, Any]) -> Output:
         output = Output(key, line["offset"], line["input_offset"], a2b_base64(line["data"]), None)
     if "timer_id" in line:
         output.timer_id = line["timer_id"]
+    if "imported" in line:
+        output.is_imported = True
     return output
 
 

@@ -310,6 +310,7 @@ impl Cluster {
     fn subscribe(&mut self, app: AppId) {
         let start = SubscriptionStart::At(self.next_output);
         self.send_request(ShardRequest::Subscribe {
+            includes_imported: false,
             app,
             key_prefix: String::new(),
             start,

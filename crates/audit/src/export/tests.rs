@@ -38,6 +38,7 @@ fn build_export(edit_span: impl FnOnce(&mut Span)) -> Vec<u8> {
         workload.apply_input(&input, 0, &mut encoded).unwrap();
         inputs.push(&input);
         outputs.push(&OutputRecord {
+            is_imported: false,
             timer_id: None,
             offset: OutputOffset(offset),
             input_offset: input.offset,
@@ -116,6 +117,7 @@ fn reads_a_span_with_the_outputs_of_many_timers() {
     blake3::Hasher::new().finalize_xof().fill(&mut data);
     for (index, output) in (0..).zip(data.chunks(256)) {
         outputs.push(&OutputRecord {
+            is_imported: false,
             offset: OutputOffset(index),
             input_offset: InputOffset(0),
             timer_id: Some(TimerId(index)),

@@ -104,7 +104,7 @@ impl CommittedResults<'_> {
             timestamp: input.timestamp,
             input: Payload(input.data.to_vec()),
             cause: CauseReport::from_input(input),
-            is_imported: input.cause.get_marks().original_time.is_some(),
+            is_imported: input.is_imported(),
             is_closing_timer: false,
             committed,
             candidate: candidate.list_outputs(),

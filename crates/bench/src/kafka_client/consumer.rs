@@ -53,6 +53,7 @@ pub(crate) fn convert_record<'a>(
         )?)
     };
     Ok(KeyedOutput {
+        is_imported: false,
         timer_id: None,
         sequence: OutputSequence(offset as u64),
         commit_time_ms: None,

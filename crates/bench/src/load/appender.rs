@@ -336,6 +336,7 @@ async fn complete_request(
             for line in reply.outputs.iter().flatten() {
                 let data = line.data.as_ref().map(|data| OutputBody::Data(&data.0));
                 outputs.push(&KeyedOutput {
+                    is_imported: false,
                     timer_id: None,
                     sequence: Default::default(),
                     commit_time_ms: None,

@@ -359,6 +359,7 @@ mod tests {
             }
             for (offset, (input_offset, data)) in (0..).zip(&outputs) {
                 let output = KeyedOutput {
+                    is_imported: false,
                     timer_id: None,
                     sequence: OutputSequence(offset),
                     commit_time_ms: None,

@@ -25,6 +25,9 @@ pub struct Arguments {
     app: String,
     /// A WebAssembly module in binary or text format
     module: PathBuf,
+    /// Create an application that takes a history from `tailfold import`, and no live input until that is finished
+    #[arg(long, conflicts_with = "dry_run")]
+    import: bool,
     #[command(flatten)]
     allowances: AllowanceArguments,
     /// Show which states and outputs would differ, without deploying. Exits with status 1 if the
@@ -56,6 +59,7 @@ pub async fn run_command(arguments: Arguments) -> anyhow::Result<()> {
     let allowances = arguments.allowances.to_allowances();
     let mut release = arguments.release.to_options()?;
     release.allowed_changes = arguments.allowances.paths.parse_paths()?;
+    release.starts_import = arguments.import;
     let source = read_module(&module)?.into();
     let client = arguments.cluster.connect_client().await?;
     let auditor = Auditor::new(Runtime::new(RuntimeConfig::default())?);

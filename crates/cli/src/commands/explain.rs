@@ -114,6 +114,14 @@ fn format_transaction(heading: &str, input: &ExplainedInput) -> String {
     if let Some(time) = input.handler_time {
         add_line("time", &time.to_string());
     }
+    if let Some(time) = input.imported_at {
+        add_line(
+            "import",
+            &format!(
+                "imported at {time}; no subscriber got its outputs unasked, and its messages were not delivered"
+            ),
+        );
+    }
     if let Some(time) = input.restored_time {
         add_line(
             "restore",

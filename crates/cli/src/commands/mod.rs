@@ -15,6 +15,7 @@ mod dev;
 mod explain;
 mod export;
 mod faults;
+mod import;
 mod init;
 mod inspect;
 mod inspect_inputs;
@@ -64,6 +65,8 @@ pub enum Command {
     Deployments(deploy::DeploymentsArguments),
     /// Append records from an argument, a file or stdin
     Append(append::Arguments),
+    /// Load another system's history with its original times, or finish that import
+    Import(import::Arguments),
     /// Print a workload's outputs or inputs
     Read(read::Arguments),
     /// Print a workload's current state, after every acknowledged append
@@ -154,6 +157,7 @@ impl Command {
             Self::Deploy(arguments) => block_on_pool(deploy::run_command(arguments)),
             Self::Deployments(arguments) => block_on(deploy::list_deployments(arguments)),
             Self::Append(arguments) => block_on(append::run_command(arguments)),
+            Self::Import(arguments) => block_on(import::run_command(arguments)),
             Self::Read(arguments) => block_on(read::run_command(arguments)),
             Self::Query(arguments) => block_on(query::run_command(arguments)),
             Self::Subscribe(arguments) => block_on(subscribe::run_command(arguments)),

@@ -46,6 +46,9 @@ pub struct Arguments {
     /// Keep running, and print each output as it commits
     #[arg(long, short, conflicts_with = "inputs")]
     follow: bool,
+    /// With --follow: also print the outputs of an imported history
+    #[arg(long, requires = "follow")]
+    include_imported: bool,
     #[command(flatten)]
     printer: PrinterArguments,
     #[command(flatten)]
@@ -88,12 +91,18 @@ pub async fn run_command(arguments: Arguments) -> anyhow::Result<()> {
         tail
     });
     let mut printer = arguments.printer.create_printer();
-    let mut follower = client.follow_outputs(app, &arguments.key, OutputOffset(start));
+    let mut follower = client
+        .follow_outputs(app, &arguments.key, OutputOffset(start))
+        .with_imported(arguments.include_imported);
+    // Only the follower skips imported outputs.
+    if arguments.follow && !arguments.include_imported && reader.starts_with_import().await? {
+        return follow_outputs(&mut printer, &mut follower, start..end).await;
+    }
     reader.print_records(&mut printer, &mut follower, start..end.min(tail)).await?;
     follow_outputs(&mut printer, &mut follower, start.max(tail)..end).await
 }
 
-/// Prints the outputs at `offsets` as they commit.
+/// Prints as many outputs as `offsets` has, as they commit.
 async fn follow_outputs(
     printer: &mut RecordPrinter,
     follower: &mut OutputFollower,
@@ -109,6 +118,16 @@ async fn follow_outputs(
 }
 
 impl LogReader<'_> {
+    async fn starts_with_import(&self) -> Result<bool, Error> {
+        let shard = self.client.locate_shard(self.app, &self.arguments.key);
+        Ok(self
+            .client
+            .list_deployments(shard, self.app)
+            .await?
+            .first()
+            .is_some_and(|first| first.starts_import))
+    }
+
     /// Prints `offsets`, which precede the tail.
     async fn print_records(
         &self,
@@ -132,6 +151,7 @@ impl LogReader<'_> {
             }
             false => BTreeMap::new(),
         };
+        let mut imported_count = 0;
         let (mut pages, mut unrequested, mut page_record_count) = (VecDeque::new(), offsets, 64);
         loop {
             while pages.len() < PREFETCH_PAGE_COUNT && !unrequested.is_empty() {
@@ -140,6 +160,11 @@ impl LogReader<'_> {
                 unrequested.start = page_end;
             }
             let Some(PendingPage { offsets, route_count, response }) = pages.pop_front() else {
+                if imported_count > 0 && !self.arguments.printer.output.json {
+                    print_note(&format!(
+                        "{imported_count} of these records belong to an import; --json marks each"
+                    ));
+                }
                 return Ok(());
             };
             let page = response.await?;
@@ -150,7 +175,8 @@ impl LogReader<'_> {
                     follower.verify_previous_output().await?;
                 }
             }
-            let (record_count, size_bytes) = write_page(printer, page, &origins)?;
+            let (record_count, size_bytes) =
+                write_page(printer, page, &origins, &mut imported_count)?;
             ensure!(
                 record_count > 0,
                 "a rewind has removed the records from offset {} on; read them again",
@@ -240,6 +266,7 @@ fn write_page(
     printer: &mut RecordPrinter,
     page: ShardResponse,
     origins: &BTreeMap<InputOffset, InputOrigin>,
+    imported_count: &mut u64,
 ) -> anyhow::Result<(u64, u64)> {
     let mut record_count = 0;
     let size_bytes = match page {
@@ -247,13 +274,16 @@ fn write_page(
             for input in inputs.iter() {
                 let input = input?;
                 printer.write_input(&input, origins.get(&input.offset));
+                *imported_count += u64::from(input.is_imported());
                 record_count += 1;
             }
             inputs.get_size_bytes()
         }
         ShardResponse::Outputs(outputs) => {
             for output in outputs.iter() {
-                printer.write_output(&output?);
+                let output = output?;
+                printer.write_output(&output);
+                *imported_count += u64::from(output.is_imported);
                 record_count += 1;
             }
             outputs.get_size_bytes()

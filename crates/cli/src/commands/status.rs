@@ -63,6 +63,11 @@ fn format_cluster(report: &ClusterReport) -> String {
     let mut text = format_problems(&report.problems, "The cluster is healthy.");
     text.extend(report.warnings.iter().map(|warning| format_problem("Warning", warning)));
     text.extend(report.throttles.iter().map(|throttle| format!("{}\n\n", throttle.description)));
+    for app in &report.applications {
+        let import = app.health.as_ref().and_then(|health| health.import.as_ref());
+        let open_import = import.filter(|import| import.cutover_time.is_none());
+        text.extend(open_import.map(|import| import.format_summary(&app.name) + "\n\n"));
+    }
     let headroom = report.load.as_ref().and_then(|load| load.headroom.as_ref());
     let format_total = |text: String| match report.shards.len() - available_count {
         0 => text,

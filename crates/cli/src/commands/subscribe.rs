@@ -40,6 +40,9 @@ pub struct Arguments {
     /// Stop after the outputs that are committed now
     #[arg(long)]
     no_follow: bool,
+    /// Also print the outputs of an imported history, which --json marks
+    #[arg(long)]
+    include_imported: bool,
     /// Stop after this many outputs
     #[arg(long, value_name = "N")]
     limit: Option<u64>,
@@ -74,6 +77,7 @@ pub async fn run_command(arguments: Arguments) -> anyhow::Result<()> {
                 start,
                 key_prefix: arguments.key_prefix.clone(),
                 shards: shards.clone(),
+                includes_imported: arguments.include_imported,
                 ..Default::default()
             },
         )

@@ -63,6 +63,7 @@ impl ShardProbes {
                         key_prefix: subscription.key_prefix.clone(),
                         start: SubscriptionStart::Latest,
                         credit_bytes: 0,
+                        includes_imported: false,
                     };
                     let mut message = build_request(shard, Request::Shard(request));
                     context.send_request(destination, Owner::Subscription(shard), &mut message);

@@ -55,6 +55,7 @@ pub struct ShardSubscription {
     pub shard: GroupId,
     pub app: AppId,
     pub key_prefix: String,
+    pub includes_imported: bool,
     pub start: SubscriptionStart,
     pub credit_bytes: u32,
     pub sink: OutputSink,
@@ -107,6 +108,7 @@ impl Stream {
             key_prefix: key_prefix.clone(),
             start: start.clone(),
             credit_bytes,
+            includes_imported: self.subscription.includes_imported,
         };
         let mut message = build_request(shard, Request::Shard(request));
         let id = context.send_request(destination, Owner::Subscription(shard), &mut message);

@@ -51,6 +51,7 @@ fn submit_record(model: &mut Model, data: &[u8], flag: Option<&FailureFlag>) -> 
 fn subscribe(model: &mut Model, credit_bytes: u32) -> Receiver<Result<OutputChunk, Error>> {
     let (sender, receiver) = mpsc::channel();
     let subscription = ShardSubscription {
+        includes_imported: false,
         shard: SHARD,
         app: AppId(0),
         key_prefix: String::new(),

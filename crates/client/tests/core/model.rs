@@ -312,6 +312,7 @@ impl Model {
             while let Some(data) = self.log.get(*sequence as usize).filter(|_| *credit_bytes > 0) {
                 let mut outputs = KeyedOutputBatch::default();
                 outputs.push(&KeyedOutput {
+                    is_imported: false,
                     timer_id: None,
                     sequence: OutputSequence(*sequence),
                     commit_time_ms: None,

@@ -78,6 +78,9 @@ impl LineEncoder {
         self.write_integer(r#""offset":"#, record.offset.0);
         self.write_timestamp(record.timestamp);
         self.write_payload(record.data);
+        if let Some(time) = record.cause.get_marks().imported_at {
+            self.write_value(r#","imported":true,"imported_at":"#, &format_args!("{time}"));
+        }
         if let Some(cause) = CauseReport::from_input(record) {
             self.write_value(r#","cause":"#, &cause);
         }
@@ -89,13 +92,25 @@ impl LineEncoder {
 
     pub fn write_output(&mut self, record: &OutputRecord<'_>) {
         self.write_raw("{");
-        self.write_output_fields(record.offset, record.input_offset, record.timer_id, record.body);
+        self.write_output_fields(
+            record.offset,
+            record.input_offset,
+            record.timer_id,
+            record.is_imported,
+            record.body,
+        );
     }
 
     pub fn write_keyed_output(&mut self, record: &KeyedOutput<'_>) {
         self.write_value(r#"{"key":"#, record.key);
         self.write_raw(",");
-        self.write_output_fields(record.offset, record.input_offset, record.timer_id, record.body);
+        self.write_output_fields(
+            record.offset,
+            record.input_offset,
+            record.timer_id,
+            record.is_imported,
+            record.body,
+        );
     }
 
     /// Writes the result of a successful append.
@@ -149,12 +164,16 @@ impl LineEncoder {
         offset: OutputOffset,
         input_offset: InputOffset,
         timer_id: Option<TimerId>,
+        is_imported: bool,
         body: OutputBody<'_>,
     ) {
         self.write_integer(r#""offset":"#, offset.0);
         self.write_integer(r#","input_offset":"#, input_offset.0);
         if let Some(timer_id) = timer_id {
             self.write_integer(r#","timer_id":"#, timer_id.0);
+        }
+        if is_imported {
+            self.write_raw(r#","imported":true"#);
         }
         match body {
             OutputBody::Data(data) => self.write_payload(data),

@@ -5,11 +5,17 @@
 
 mod decode;
 mod encode;
+mod fields;
+mod import;
+mod record_time;
 
 use std::sync::LazyLock;
 
 use base64::engine::{Simd, general_purpose::PAD};
 pub use decode::{AppendLine, LineDecoder, Text, parse_json_line};
 pub use encode::{Encoding, LineEncoder};
+pub use fields::{check_key_whitespace, select_fields};
+pub use import::{ImportFields, JsonLinesSource, LineSource};
+pub use record_time::TimeUnit;
 
 static BASE64: LazyLock<Simd> = LazyLock::new(|| Simd::standard(PAD));

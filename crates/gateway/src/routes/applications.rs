@@ -61,6 +61,8 @@ pub(super) struct DeployParameters {
     canary: Option<String>,
     /// Deploys to this key only, or in addition to `canary`.
     canary_key: Option<String>,
+    /// Creates an application that takes an imported history, and no live input until that import is finished.
+    import: Option<bool>,
 }
 
 impl DeployParameters {
@@ -82,6 +84,7 @@ impl DeployParameters {
             canary: Canary::parse(self.canary.as_deref(), self.canary_key.as_slice())?,
             send_to,
             allowed_changes,
+            starts_import: self.import == Some(true),
             ..ReleaseOptions::default()
         };
         Ok(DeployOptions {

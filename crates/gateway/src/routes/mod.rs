@@ -9,6 +9,7 @@ mod calls;
 mod console;
 mod direct;
 mod health;
+mod import;
 mod observation;
 mod openapi;
 mod query;
@@ -45,6 +46,9 @@ pub(crate) fn create_router(gateway: Arc<Gateway>) -> Router {
         .routes(routes!(releases::resume_cluster))
         .routes(routes!(releases::list_faults, releases::dismiss_faults))
         .routes(routes!(releases::redrive_faults))
+        .routes(routes!(import::import_file))
+        .routes(routes!(import::abandon_file))
+        .routes(routes!(import::finish_import))
         .routes(routes!(append::append_lines))
         .routes(routes!(append::append_input, read::read_inputs))
         .routes(routes!(append::wait_for_input))

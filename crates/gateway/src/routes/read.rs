@@ -6,7 +6,11 @@ use axum::response::Response;
 use futures_util::{StreamExt, stream};
 use serde::Deserialize;
 use tailfold_client::{Cursor, Start, SubscribeOptions, Subscription};
-use tailfold_protocol::{InputOffset, OutputOffset, access::Action, records::OutputBatch};
+use tailfold_protocol::{
+    InputOffset, OutputOffset,
+    access::Action,
+    records::{OutputBatch, OutputRecord},
+};
 use tokio::time::timeout;
 
 use super::streams::{create_lines_response, stream_lines};
@@ -37,8 +41,10 @@ pub(super) struct ReadParameters {
     /// Outputs only: keeps the response open and sends each output as it commits.
     #[serde(default)]
     follow: bool,
+    /// With `follow`: also sends the outputs of an imported history.
+    #[serde(default)]
+    include_imported: bool,
 }
-
 impl ReadParameters {
     fn get_page_limit(&self) -> u32 {
         self.limit.and_then(|limit| limit.try_into().ok()).unwrap_or(u32::MAX)
@@ -90,7 +96,8 @@ pub(super) async fn read_outputs(
     let app = caller.authorize_workload(Action::ReadOutputs, &path).await?;
     let client = &caller.gateway.client;
     let (from, limit) = (OutputOffset(parameters.from), parameters.get_page_limit());
-    let mut follower = client.follow_outputs(app, &path.key, from);
+    let includes_imported = parameters.include_imported || !parameters.follow;
+    let mut follower = client.follow_outputs(app, &path.key, from).with_imported(includes_imported);
     let route_count = follower.count_route_changes();
     // A stream also starts with a page, so that a refusal has its status code.
     let read_page = async {
@@ -102,11 +109,11 @@ pub(super) async fn read_outputs(
     let outputs = isolation.run_until_isolated(read_page).await?;
     let ReadParameters { encoding, limit, .. } = parameters;
     let limit = limit.unwrap_or(u64::MAX);
-    let (lines, line_count) = encode_outputs(&outputs, encoding, limit)?;
+    let (lines, line_count) = encode_outputs(&outputs, encoding, includes_imported, limit)?;
     if !parameters.follow {
         return Ok(create_lines_response(lines));
     }
-    if line_count > 0 {
+    if !outputs.is_empty() {
         follower.accept_page(&outputs, route_count).await?;
     }
     let later_lines = stream::try_unfold(
@@ -116,7 +123,7 @@ pub(super) async fn read_outputs(
                 return Ok(None);
             }
             let (lines, line_count) =
-                encode_outputs(&follower.next_batch().await?, encoding, limit)?;
+                encode_outputs(&follower.next_batch().await?, encoding, includes_imported, limit)?;
             Ok(Some((lines, (follower, limit - line_count))))
         },
     );
@@ -127,11 +134,15 @@ pub(super) async fn read_outputs(
 fn encode_outputs(
     outputs: &OutputBatch,
     encoding: Encoding,
+    includes_imported: bool,
     limit: u64,
 ) -> Result<(Vec<u8>, u64), ApiError> {
     let mut encoder = LineEncoder::new(encoding);
     let mut line_count = 0;
-    for record in outputs.iter().take(limit as usize) {
+    let is_skipped = |record: &Result<OutputRecord<'_>, _>| {
+        !includes_imported && record.as_ref().is_ok_and(|record| record.is_imported)
+    };
+    for record in outputs.iter().filter(|record| !is_skipped(record)).take(limit as usize) {
         encoder.write_output(&record?);
         line_count += 1;
     }
@@ -168,6 +179,9 @@ pub(super) struct SubscribeParameters {
     /// Without it, the response ends after the outputs that were committed when it started.
     #[serde(default)]
     follow: bool,
+    /// Also sends the outputs of an imported history, each with `"imported": true`.
+    #[serde(default)]
+    include_imported: bool,
 }
 
 /// Subscribe to an application's outputs
@@ -208,6 +222,7 @@ pub(super) async fn subscribe_outputs(
             start,
             key_prefix: key_prefix.clone(),
             shards: Some(shards.clone()),
+            includes_imported: parameters.include_imported,
             ..Default::default()
         };
         caller.gateway.client.subscribe(app, options)

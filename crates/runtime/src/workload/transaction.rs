@@ -285,7 +285,8 @@ impl Workload {
                 InputCause::Timer { .. }
                 | InputCause::RedriveTimers { .. }
                 | InputCause::DismissTimers { .. }
-                | InputCause::RestoreTimer { .. },
+                | InputCause::RestoreTimer { .. }
+                | InputCause::AdvanceTime { .. },
             ) => Handler::Host { rejection: None },
         }
     }

@@ -40,7 +40,8 @@ impl ApplyObserver for LeaderObserver<'_, '_> {
                 WaitCondition::Creation(fingerprint_workload(workload.app, &workload.key));
             self.leader.reads.notify_waiting(self.context.now.monotonic, condition);
         }
-        if !workload.is_paused() {
+        // The timestamp of an imported input is not the time of its arrival.
+        if !workload.is_paused() && !input.is_imported() {
             self.leader.latency.record_input(index, input);
         }
         self.leader.dispatcher.handle_input(index, workload, input);
@@ -117,6 +118,7 @@ impl ApplyObserver for LeaderObserver<'_, '_> {
                 }
                 Some(Ok(ShardResponse::Delivered(receipt)))
             }
+            CommandResult::Imported(result) => Some(result.map(ShardResponse::Imported)),
             CommandResult::Redriven(result) => Some(result.map(ShardResponse::Origins)),
             CommandResult::ProducerOpened(producer) => Some(Ok(ShardResponse::Producer(producer))),
             CommandResult::Appended(result) => Some(result.cloned().map(ShardResponse::Appended)),

@@ -60,6 +60,7 @@ impl Leader {
                 }
             },
             ShardRequest::Redrive(redrive) => push_inputs(Command::Redrive(redrive))?,
+            ShardRequest::Import(import) => push_inputs(Command::Import(import))?,
             ShardRequest::DeliverMessages(delivery) => {
                 push_inputs(Command::DeliverMessages(delivery))?
             }
@@ -229,12 +230,12 @@ impl Leader {
                     argument,
                 )?;
             }
-            Answer::Subscribe { app, key_prefix, from, credit_bytes } => {
+            Answer::Subscribe { scope, key_prefix, from, credit_bytes } => {
                 self.subscriptions.add_subscription(
                     context,
                     state,
                     &read,
-                    (app, key_prefix),
+                    (scope, key_prefix),
                     from,
                     credit_bytes,
                 )?;

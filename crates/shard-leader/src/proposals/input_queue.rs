@@ -106,6 +106,15 @@ impl QueuedInputs {
                 // A dismissal needs no credit.
                 tenant.app = app.filter(|_| record_count > 0);
             }
+            Command::Import(request) => {
+                (app, tenant.app) = (Some(request.app), Some(request.app));
+                for record in request.list_records() {
+                    record_count += 1;
+                    if state.find_workload(request.app, record.key).is_none() {
+                        new_workloads.insert(fingerprint_workload(request.app, record.key));
+                    }
+                }
+            }
             Command::FireTimers { app: owner, timers } => {
                 (app, record_count) = (Some(*owner), timers.len());
                 tenant = Tenant::new(WorkClass::Timers, app);

@@ -16,9 +16,16 @@ const RETAINED_BYTES_PER_APPLICATION: usize = 2 << 20;
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub(super) struct FeedId(u64);
 
+/// The outputs that a feed selects, apart from its key prefix.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub struct OutputScope {
+    pub app: AppId,
+    pub includes_imported: bool,
+}
+
 /// Holds every matching output from `first_sequence` to the shard's tail.
 pub(super) struct Feed {
-    pub app: AppId,
+    pub scope: OutputScope,
     pub key_prefix: String,
     pub first_sequence: OutputSequence,
     /// The sequence of each output, and the end of its encoding since the feed's creation.
@@ -85,7 +92,7 @@ struct ApplicationFeeds {
 #[derive(Default)]
 pub(super) struct Feeds {
     feeds: BTreeMap<FeedId, Feed>,
-    applications: BTreeMap<AppId, ApplicationFeeds>,
+    applications: BTreeMap<OutputScope, ApplicationFeeds>,
     next_id: u64,
     changed: Vec<FeedId>,
     size_bytes: usize,
@@ -97,7 +104,12 @@ impl Feeds {
     }
 
     pub fn count_subscribers(&self, app: AppId) -> usize {
-        self.applications.get(&app).map_or(0, |feeds| feeds.subscriber_count)
+        let scopes = [false, true].map(|includes_imported| OutputScope { app, includes_imported });
+        scopes
+            .iter()
+            .filter_map(|scope| self.applications.get(scope))
+            .map(|feeds| feeds.subscriber_count)
+            .sum()
     }
 
     pub fn get_feed(&mut self, id: FeedId) -> &mut Feed {
@@ -107,11 +119,11 @@ impl Feeds {
     /// `tail` is the shard's next output sequence.
     pub fn add_subscriber(
         &mut self,
-        app: AppId,
+        scope: OutputScope,
         key_prefix: String,
         tail: OutputSequence,
     ) -> FeedId {
-        let application = self.applications.entry(app).or_default();
+        let application = self.applications.entry(scope).or_default();
         application.subscriber_count += 1;
         let ids = application.by_prefix.entry(key_prefix.len()).or_default();
         let id = *ids.entry(key_prefix.clone()).or_insert(FeedId(self.next_id));
@@ -121,7 +133,7 @@ impl Feeds {
             let (outputs, encodings, dropped_bytes, subscriber_count, waiting, is_changed) =
                 Default::default();
             Feed {
-                app,
+                scope,
                 key_prefix,
                 first_sequence: tail,
                 outputs,
@@ -138,7 +150,7 @@ impl Feeds {
 
     pub fn remove_subscriber(&mut self, id: FeedId, requester: Requester) {
         let feed = self.feeds.get_mut(&id).expect("a feed exists while it has subscribers");
-        let application = self.applications.get_mut(&feed.app).expect("the feed was added");
+        let application = self.applications.get_mut(&feed.scope).expect("the feed was added");
         feed.waiting.remove(&requester);
         feed.subscriber_count -= 1;
         application.subscriber_count -= 1;
@@ -156,8 +168,11 @@ impl Feeds {
 
     #[inline]
     pub fn push_output(&mut self, app: AppId, output: &KeyedOutput<'_>) {
-        let Some(application) = self.applications.get(&app) else { return };
-        for (&length, ids) in &application.by_prefix {
+        let [first, last] = [output.is_imported, true]
+            .map(|includes_imported| OutputScope { app, includes_imported });
+        for (&length, ids) in
+            self.applications.range(first..=last).flat_map(|(_, feeds)| &feeds.by_prefix)
+        {
             // Comparing an empty string is slow; see `has_prefix`.
             let id = match length {
                 0 => ids.values().next(),
@@ -191,7 +206,7 @@ impl Feeds {
         for id in self.changed.drain(..) {
             let feed = self.feeds.get_mut(&id).expect("a removed feed is not listed as changed");
             let limit_bytes =
-                RETAINED_BYTES_PER_APPLICATION / self.applications[&feed.app].feed_count;
+                RETAINED_BYTES_PER_APPLICATION / self.applications[&feed.scope].feed_count;
             feed.is_changed = false;
             self.size_bytes -= feed.encodings.get_size_bytes();
             if feed.waiting.len() == feed.subscriber_count {

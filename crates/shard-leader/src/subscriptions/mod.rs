@@ -18,7 +18,7 @@ use std::{collections::BTreeMap, mem, ops::Range, sync::Arc, time::Duration};
 
 use tailfold_flow_control::{FairQueue, Isolation, Tenant, WorkClass, WorkSize};
 use tailfold_protocol::{
-    AppId, ConnectionId, Error, MonotonicTime, OutputSequence, RequestId, Timestamp,
+    ConnectionId, Error, MonotonicTime, OutputSequence, RequestId, Timestamp,
     access::Action,
     records::{KeyedOutputBatch, OutputRecord},
     time::select_earliest,
@@ -27,6 +27,7 @@ use tailfold_service::{Context, Requester};
 use tailfold_shard_state::{ShardState, Workload};
 use tailfold_storage::{GroupStore, MAX_SEQUENCE_READ_BYTES, Query, ReadResult};
 
+pub use self::feeds::OutputScope;
 use self::{
     feeds::Feeds,
     subscription::{Subscription, build_output},
@@ -91,22 +92,22 @@ impl Subscriptions {
         context: &mut Context<'_>,
         state: &ShardState,
         &PendingRead { requester, session, .. }: &PendingRead,
-        (app, key_prefix): (AppId, String),
+        (scope, key_prefix): (OutputScope, String),
         from: Range<OutputSequence>,
         credit_bytes: u32,
     ) -> Result<(), Error> {
         // A client can reuse a request id. The later subscription then replaces the earlier one.
         self.remove_subscriptions(&[requester]);
         let limit = self.isolation.config.max_subscriptions_per_application;
-        if self.feeds.count_subscribers(app) >= limit {
+        if self.feeds.count_subscribers(scope.app) >= limit {
             return Err(Error::QuotaExceeded(format!(
                 "the application has max_subscriptions_per_application={limit} open subscriptions"
             )));
         }
         let mut subscription = Subscription {
             session,
-            app,
-            feed: self.feeds.add_subscriber(app, key_prefix, state.next_output_sequence),
+            scope,
+            feed: self.feeds.add_subscriber(scope, key_prefix, state.next_output_sequence),
             next_sequence: from.start,
             first_unexpired: from.end,
             credit_bytes: credit_bytes.into(),
@@ -347,9 +348,9 @@ impl Subscriptions {
         }
         self.next_expiry = None;
         let mut ended = Vec::new();
-        for (requester, Subscription { session, app, feed, .. }) in &self.by_requester {
+        for (requester, Subscription { session, scope, feed, .. }) in &self.by_requester {
             let key_prefix = &self.feeds.get_feed(*feed).key_prefix;
-            match (session.authorize_workloads(map, Action::ReadOutputs, *app, key_prefix))
+            match (session.authorize_workloads(map, Action::ReadOutputs, scope.app, key_prefix))
                 .and_then(|()| session.find_valid_grant(map, state.time))
             {
                 Ok(grant) => {

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use tailfold_flow_control::{Tenant, WorkClass};
 use tailfold_protocol::{
-    AppId, Error, MonotonicTime, OutputSequence,
+    Error, MonotonicTime, OutputSequence,
     access::has_prefix,
     codec::batch::measure_batch,
     records::{KeyedOutput, KeyedOutputBatch, OutputRecord},
@@ -13,13 +13,16 @@ use tailfold_service::{Context, Requester, Session};
 use tailfold_shard_state::{ShardState, Workload};
 use tailfold_storage::{ReadGuard, SequencedOutputBatch};
 
-use super::{CURSOR_INTERVAL, feeds::FeedId};
+use super::{
+    CURSOR_INTERVAL,
+    feeds::{FeedId, OutputScope},
+};
 
 const MAX_BATCH_BYTES: usize = 256 << 10;
 
 pub(super) struct Subscription {
     pub session: Session,
-    pub app: AppId,
+    pub scope: OutputScope,
     pub feed: FeedId,
     pub next_sequence: OutputSequence,
     /// The outputs below this sequence had expired when the subscription started.
@@ -36,7 +39,7 @@ pub(super) struct Subscription {
 
 impl Subscription {
     pub fn get_tenant(&self, class: WorkClass) -> Tenant {
-        Tenant { class, app: Some(self.app), token_hash: self.session.token_hash }
+        Tenant { class, app: Some(self.scope.app), token_hash: self.session.token_hash }
     }
 
     pub fn get_batch_limit(&self) -> usize {
@@ -75,7 +78,10 @@ impl Subscription {
             let output = output?;
             let workload = &state.workloads[output.workload];
             self.next_sequence = output.sequence + 1;
-            if workload.app == self.app && has_prefix(&workload.key, key_prefix) {
+            if workload.app == self.scope.app
+                && (self.scope.includes_imported || !output.record.is_imported)
+                && has_prefix(&workload.key, key_prefix)
+            {
                 if output.sequence < self.first_unexpired {
                     let [requested, first] = [output.sequence, self.first_unexpired]
                         .map(|sequence| state.history.get_public_sequence(sequence).0);
@@ -109,7 +115,7 @@ pub(super) fn build_output<'a>(
     commit_time_ms: u64,
     output: &OutputRecord<'a>,
 ) -> KeyedOutput<'a> {
-    let OutputRecord { offset, input_offset, timer_id, body, .. } = *output;
+    let OutputRecord { offset, input_offset, timer_id, body, is_imported, .. } = *output;
     let commit_time_ms = Some(commit_time_ms);
     KeyedOutput {
         sequence,
@@ -119,5 +125,6 @@ pub(super) fn build_output<'a>(
         input_offset,
         timer_id,
         body,
+        is_imported,
     }
 }

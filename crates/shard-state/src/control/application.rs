@@ -99,6 +99,7 @@ impl ShardState {
         ApplicationStatus {
             paused_workload_count: incidents.count_paused(app),
             unmigrated_workload_count: incidents.count_unmigrated(app, stable.id),
+            import: self.describe_import(app),
             has_old_rules: stable.limits.adopt_rules(self.active_version) != stable.limits,
             ..self.find_control(app).map(|control| control.status.clone()).unwrap_or_default()
         }

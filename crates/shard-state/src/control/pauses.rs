@@ -94,6 +94,10 @@ impl ShardState {
         self.get_control_mut(app).status.latest_directive = last;
         let time = self.time;
         for directive in directives {
+            if let DirectiveAction::FinishImport { cutover_time } = directive.action {
+                self.finish_import(app, cutover_time.unwrap_or(time));
+                continue;
+            }
             self.get_control_mut(app).record_directive(directive, time);
             match directive.key.as_ref().map(|key| self.find_workload(app, key)) {
                 Some(Some(index)) => self.apply_key_directive(index, directive.action, observer),
@@ -127,7 +131,9 @@ impl ShardState {
                 self.set_pause(index, Some(PauseCause::Operator), observer);
             }
             DirectiveAction::Resume if workload.is_paused() => self.end_pause(index, observer),
-            DirectiveAction::Pause | DirectiveAction::Resume => {}
+            DirectiveAction::Pause
+            | DirectiveAction::Resume
+            | DirectiveAction::FinishImport { .. } => {}
             DirectiveAction::SkipInput { expected_offset, expected_timer_index } => {
                 // The pause of a whole application may not have reached the workload.
                 let (pause, point) = (workload.get_pause(), workload.position.get_point());

@@ -101,7 +101,7 @@ mod tests {
     }
 
     #[test]
-    fn an_import_expires_with_the_keys_of_its_first_run() {
+    fn a_prefix_expires_with_the_keys_of_its_first_run() {
         let mut state = create_state();
         assert!(!extend_prefix(&mut state, 1, None, 1).is_expired);
         (state.time, state.key_expiry) = (Timestamp(2), Timestamp(1));
@@ -120,7 +120,7 @@ mod tests {
     }
 
     #[test]
-    fn remembers_an_import_after_many_later_ones() {
+    fn remembers_a_prefix_after_many_later_ones() {
         let (mut state, count) = (create_state(), MAX_PREFIX_COUNT as u64);
         for id in 0..=count {
             assert_eq!(extend_prefix(&mut state, id, None, 1).file_hash.is_some(), id < count);

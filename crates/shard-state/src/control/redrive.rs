@@ -91,8 +91,12 @@ impl ShardState {
             .fold(0, u64::saturating_add);
         let mut closed_count = 0;
         for input in &open_inputs {
-            let offset =
-                self.save_input(index, (input.cause.remove_marks(), input.data), store, observer);
+            let offset = self.save_copy(
+                (index, input.offset),
+                (input.cause.remove_marks(), input.data),
+                store,
+                observer,
+            );
             let control = self.get_workload_and_releases(index).0.control.get_or_insert_default();
             closed_count += match count_redriven_timers(input) {
                 Some(fault_count) => control.faults.record_redrive(input.offset, fault_count),

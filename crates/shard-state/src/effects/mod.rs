@@ -147,6 +147,7 @@ impl ShardState {
                 Effect::SetTimer { timer_id, .. } | Effect::CancelTimer { timer_id } => {
                     rows.timers.remove_timer(index, timer_id)
                 }
+                Effect::Send { .. } if workload.is_imported_input(offset) => {}
                 Effect::Send { app: receiver, key, data } => {
                     let message_index =
                         if next_message.0 == input_index { next_message.1 } else { 0 };
@@ -212,7 +213,9 @@ impl ShardState {
     ) {
         let mut cause = Vec::new();
         for &(index, timer_id) in timers {
-            if let Some(NextTimer { deadline, set_by, .. }) = self.take_due_timer(index, timer_id) {
+            if let Some(NextTimer { deadline, set_by, .. }) = self.take_due_timer(index, timer_id)
+                && !self.fire_imported_timer(index, deadline, store, observer)
+            {
                 cause.clear();
                 encode_into(&InputCause::Timer { timer_id, deadline, set_by }, &mut cause);
                 self.save_input(index, (EncodedCause(&cause), &[]), store, observer);

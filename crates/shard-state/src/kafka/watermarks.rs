@@ -49,6 +49,11 @@ impl Watermarks {
         self.first_in_runs.get_or_insert(sequence);
     }
 
+    /// An imported output lies in a gap of its application, so that consumers skip it without a read.
+    pub(crate) fn record_imported_output(&mut self, sequence: OutputSequence) {
+        self.first_recorded.get_or_insert(sequence);
+    }
+
     /// `times` is `None` before format version 3, which has no gaps.
     #[inline]
     pub fn record_output(

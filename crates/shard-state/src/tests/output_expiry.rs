@@ -27,8 +27,12 @@ fn resolve_range(shard: &TestShard, key_prefix: &str, sequence: u64) -> Result<R
     let (state, store) = (&shard.state, &shard.store);
     let outputs = state.get_readable_outputs(store, state.horizon_start);
     let start = SubscriptionStart::At(OutputSequence(sequence));
-    let result =
-        state.resolve_subscription_start(store, (GroupId(0), outputs), (APP, key_prefix), start);
+    let result = state.resolve_subscription_start(
+        store,
+        (GroupId(0), outputs),
+        (APP, key_prefix, false),
+        start,
+    );
     result.map(|range| range.start.0..range.end.0)
 }
 

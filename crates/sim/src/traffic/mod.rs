@@ -124,6 +124,7 @@ impl Simulation {
             Box::new(move |result| drop(sender.send(Completion::Chunk { client, shard, result })));
         let credit_bytes = self.world.scheduler.draw_item(&[100, 1 << 20]);
         let subscription = ShardSubscription {
+            includes_imported: false,
             shard,
             app: APP,
             key_prefix: String::new(),

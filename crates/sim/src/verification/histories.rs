@@ -141,6 +141,9 @@ impl Simulation {
         if self.profile.variant.has_payments() {
             self.verify_payments()?;
         }
+        if self.profile.variant.has_imports() {
+            self.verify_imports()?;
+        }
         self.verify_kafka_clients()?;
         let request = Request::Shard(ShardRequest::GetStatus);
         for shard in self.world.config.initial_map.list_shards() {

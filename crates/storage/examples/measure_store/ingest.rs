@@ -179,6 +179,7 @@ fn append_payment(
         },
     );
     let output = OutputRecord {
+        is_imported: false,
         timer_id: None,
         offset: OutputOffset(payment.offset),
         input_offset,

@@ -51,7 +51,7 @@ use crate::{
     file::Directory,
     manifest::{Manifest, Times},
     memtable::Memtable,
-    record::{DELTA_MARK, RecordId, Stream, Tails},
+    record::{DELTA_MARK, IMPORTED_OUTPUT_FLAG, RecordId, Stream, Tails},
     segment::count_bases,
     tail_table::TailTable,
 };
@@ -139,7 +139,8 @@ impl GroupStore {
         let get_tails = || get_sealed_tails(&self.sealed, &self.flushed_tails, workload.0);
         self.active.append_record(Stream::Outputs, id, (capacity_bytes, 0), get_tails, |page| {
             encode_into(&(record.chain_check, record.body), page);
-            commit_time_ms.iter().for_each(|time_ms| encode_into(time_ms, page));
+            let flags = if record.is_imported { IMPORTED_OUTPUT_FLAG } else { 0 };
+            commit_time_ms.iter().for_each(|time_ms| encode_into(&(time_ms | flags), page));
             record.timer_id.iter().for_each(|timer_id| encode_into(timer_id, page));
         });
     }

@@ -181,6 +181,7 @@ impl History {
             let input = InputRecord { offset: InputOffset(offset), timestamp, data: &data, cause };
             store.append_input(workload, &input);
             let output = OutputRecord {
+                is_imported: false,
                 offset: OutputOffset(offset),
                 input_offset: input.offset,
                 timer_id: None,

@@ -17,6 +17,7 @@ fn finds_the_outputs_of_an_input_wherever_a_seal_divides_its_timers() {
     let sources = [(0, None), (1, Some(7)), (1, Some(8)), (1, None), (1, None), (2, Some(9))];
     let outputs =
         Vec::from_iter((0..).zip(sources).map(|(offset, (input_offset, timer_id))| OutputRecord {
+            is_imported: false,
             offset: OutputOffset(offset),
             input_offset: InputOffset(input_offset),
             timer_id: timer_id.map(TimerId),

@@ -74,6 +74,7 @@ impl Workload {
         let output = &self.outputs[offset as usize];
         let rejection = OutputBody::Rejected { reason: "trap" };
         OutputRecord {
+            is_imported: false,
             offset: OutputOffset(offset),
             input_offset: InputOffset(output.input_offset),
             timer_id: None,

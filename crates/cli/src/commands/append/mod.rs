@@ -3,7 +3,6 @@
 //! A thread parses batches, one task submits them and another collects their results. Bounded
 //! channels connect the three, so memory does not depend on the number of records.
 
-pub(super) mod fields;
 mod held_batches;
 mod interrupt;
 mod key_range;

@@ -3,12 +3,12 @@
 use anyhow::{Context, anyhow, ensure};
 use tailfold_client::{Client, Receipt, RecordBatch};
 use tailfold_gateway::lines::LineDecoder;
+use tailfold_gateway::lines::{check_key_whitespace, select_fields};
 use tailfold_protocol::{AppId, Error, records::AppendRecord};
 use tokio::sync::mpsc;
 
 use super::{
     Arguments,
-    fields::{check_key_whitespace, select_fields},
     held_batches::HeldBatches,
     key_range::KeyRange,
     prefix::{PrefixKeys, SkippedRecords},

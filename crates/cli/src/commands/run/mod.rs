@@ -6,6 +6,7 @@ use std::{borrow::Cow, path::PathBuf, sync::Arc, time::Duration};
 
 use anyhow::{Context, bail};
 use tailfold_audit::StateReport;
+use tailfold_gateway::lines::{check_key_whitespace, select_fields};
 use tailfold_protocol::{
     DeploymentId, Timestamp,
     codec::decode_sequence,
@@ -20,10 +21,7 @@ use tailfold_protocol::{
 use tailfold_runtime::{Program, Runtime, RuntimeConfig};
 
 use self::local_application::{FoldObserver, FoldedInput, LocalApplication};
-use super::{
-    append::fields::{check_key_whitespace, select_fields},
-    state::format_state,
-};
+use super::state::format_state;
 use crate::{
     module_arguments::{LimitArguments, read_module},
     output::{escape_controls, format_payload},
@@ -114,6 +112,7 @@ impl FoldObserver for Reporter {
             }
             if has_default_key {
                 self.printer.write_output(&OutputRecord {
+                    is_imported: false,
                     offset,
                     input_offset,
                     timer_id,
@@ -122,6 +121,7 @@ impl FoldObserver for Reporter {
                 });
             } else {
                 self.printer.write_keyed_output(&KeyedOutput {
+                    is_imported: false,
                     sequence: Default::default(),
                     commit_time_ms: None,
                     key,

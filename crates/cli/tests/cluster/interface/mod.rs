@@ -18,6 +18,7 @@ mod fixture;
 mod gateway_outages;
 mod horizon;
 mod https;
+mod imports;
 mod kafka;
 mod lagging_timestamps;
 mod large_modules;

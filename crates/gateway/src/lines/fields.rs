@@ -1,24 +1,26 @@
-//! Extracts the values of `--key-field` and `--idempotency-field` from a JSON record.
+//! Extracts the values of options such as `--key-field` from a JSON record.
 //!
 //! One pass validates the record, and allocates only for a name or a value that has escapes.
 
 use std::{borrow::Cow, fmt};
 
-use anyhow::{Context, bail, ensure};
 use serde::{
     Deserialize, Deserializer,
-    de::{DeserializeSeed, Error, MapAccess, Visitor},
+    de::{DeserializeSeed, Error as _, MapAccess, Visitor},
 };
 use serde_json::value::RawValue;
-use tailfold_gateway::lines::{Text, parse_json_line};
+use tailfold_protocol::Error;
+
+use super::{Text, parse_json_line};
 
 /// Keys are compared byte for byte, so a padded field would silently create a second workload.
-pub fn check_key_whitespace(key: &str) -> anyhow::Result<()> {
-    ensure!(
-        key.trim() == key,
+pub fn check_key_whitespace(key: &str) -> Result<(), Error> {
+    if key.trim() == key {
+        return Ok(());
+    }
+    Err(Error::InvalidRequest(format!(
         "the workload key {key:?} starts or ends with whitespace; remove it, or pass this key as KEY"
-    );
-    Ok(())
+    )))
 }
 
 /// Returns the string or the integer in each named top-level field of `record`. Without any name,
@@ -26,20 +28,26 @@ pub fn check_key_whitespace(key: &str) -> anyhow::Result<()> {
 pub fn select_fields<'a>(
     record: &'a [u8],
     names: [Option<&str>; 2],
-) -> anyhow::Result<[Option<Cow<'a, str>>; 2]> {
+) -> Result<[Option<Cow<'a, str>>; 2], Error> {
     if names == [None, None] {
         return Ok([None, None]);
     }
     let values = parse_json_line(record, FieldSelector { names })?;
     let parse_field = |index: usize| {
         let Some(name) = names[index] else { return Ok(None) };
-        let value = values[index].with_context(|| format!("the record has no field {name:?}"))?;
-        parse_key(name, value).map(Some)
+        parse_key(name, require_field(name, values[index])?).map(Some)
     };
     Ok([parse_field(0)?, parse_field(1)?])
 }
 
-fn parse_key<'a>(name: &str, value: &'a RawValue) -> anyhow::Result<Cow<'a, str>> {
+pub(super) fn require_field<'a>(
+    name: &str,
+    value: Option<&'a RawValue>,
+) -> Result<&'a RawValue, Error> {
+    value.ok_or_else(|| Error::InvalidRequest(format!("the record has no field {name:?}")))
+}
+
+pub(super) fn parse_key<'a>(name: &str, value: &'a RawValue) -> Result<Cow<'a, str>, Error> {
     let json = value.get();
     // 4711.0 and 4.711e3 would name other workloads than 4711, so only digits are accepted.
     if json.trim_start_matches('-').bytes().all(|byte| byte.is_ascii_digit()) {
@@ -47,12 +55,14 @@ fn parse_key<'a>(name: &str, value: &'a RawValue) -> anyhow::Result<Cow<'a, str>
     }
     match Text::deserialize(value) {
         Ok(Text(text)) if !text.is_empty() => Ok(text),
-        _ => bail!("field {name:?} is {json:.40}; expected a non-empty string or an integer"),
+        _ => Err(Error::InvalidRequest(format!(
+            "field {name:?} is {json:.40}; expected a non-empty string or an integer"
+        ))),
     }
 }
 
-struct FieldSelector<'a> {
-    names: [Option<&'a str>; 2],
+pub(super) struct FieldSelector<'a> {
+    pub names: [Option<&'a str>; 2],
 }
 
 impl<'de> DeserializeSeed<'de> for FieldSelector<'_> {
@@ -87,7 +97,7 @@ impl<'de> Visitor<'de> for FieldSelector<'_> {
 mod tests {
     use super::*;
 
-    fn select_merchant(record: &str) -> anyhow::Result<String> {
+    fn select_merchant(record: &str) -> Result<String, Error> {
         let [merchant, _] = select_fields(record.as_bytes(), [Some("merchant"), None])?;
         Ok(merchant.unwrap().into_owned())
     }

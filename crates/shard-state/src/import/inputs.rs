@@ -1,0 +1,189 @@
+//! Keeps a workload's imported inputs apart from its live ones.
+//!
+//! A timer's outputs have the offset of the input that it precedes. So where the two kinds of inputs meet and
+//! a timer may be due, the shard saves an input of the earlier kind with [`InputCause::AdvanceTime`].
+
+use serde::{Deserialize, Serialize};
+use tailfold_protocol::{
+    InputOffset, Timestamp, WorkloadIndex,
+    codec::encode_value,
+    effect::{EncodedCause, InputCause, InputMarks},
+};
+use tailfold_storage::GroupStore;
+
+use super::files::LatestRecord;
+use crate::{apply::ApplyObserver, state::ShardState, workload::Workload};
+
+/// A workload's inputs form ranges that are alternately imported and live. The first is imported, and a
+/// later imported one holds the copies of a redrive.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub(crate) struct WorkloadImport {
+    pub(super) latest_record: LatestRecord,
+    /// The end of each range but the last.
+    range_ends: Vec<InputOffset>,
+    /// The timers that are due by this time belong to the latest redrive.
+    redriven_at: Option<Timestamp>,
+}
+
+impl Workload {
+    #[inline]
+    pub(crate) fn is_imported_input(&self, offset: InputOffset) -> bool {
+        let is_imported = |import: &WorkloadImport| {
+            import.range_ends.partition_point(|end| *end <= offset).is_multiple_of(2)
+        };
+        self.import.as_deref().is_some_and(is_imported)
+    }
+
+    /// Returns whether a live input must first end a range of imported ones.
+    #[inline]
+    pub(crate) fn is_in_imported_range(&self) -> bool {
+        self.is_imported_input(self.input_tail)
+    }
+
+    /// A waiting input can set a timer that the shard does not know yet.
+    fn may_have_due_timer(&self, time: Timestamp) -> bool {
+        let next = self.timers.as_ref().and_then(|timers| timers.summary.next);
+        self.has_waiting_inputs() || next.is_some_and(|next| next.deadline <= time)
+    }
+}
+
+impl ShardState {
+    /// Returns `cause` with the mark of an import. Replaces the content of `buffer`.
+    pub(super) fn mark_imported<'a>(
+        &self,
+        cause: EncodedCause<'_>,
+        buffer: &'a mut Vec<u8>,
+    ) -> EncodedCause<'a> {
+        cause.with_marks(&InputMarks { imported_at: Some(self.time), ..cause.get_marks() }, buffer)
+    }
+
+    /// Saves an input at the time of the workload's latest record, while the import is open.
+    #[inline]
+    pub(super) fn save_historical_input(
+        &mut self,
+        index: WorkloadIndex,
+        input: (EncodedCause<'_>, &[u8]),
+        store: &mut GroupStore,
+        observer: &mut impl ApplyObserver,
+    ) -> InputOffset {
+        let version = self.active_version;
+        let (workload, releases) = self.get_workload_and_releases(index);
+        let boundary_count = workload.boundaries.len();
+        workload.add_boundaries(releases, version);
+        // Every historical timer is due before a deployment's time, and would never run on that deployment.
+        workload.boundaries[boundary_count..]
+            .iter_mut()
+            .for_each(|boundary| boundary.starts_at = None);
+        let import = workload.import.as_ref().expect("the workload has a record");
+        let timestamp = import.latest_record.original_time;
+        self.store_input(index, timestamp, input, store, observer)
+    }
+
+    /// Saves an input that is not from a file, in a workload whose last input is imported.
+    #[cold]
+    pub(crate) fn save_after_imported_input(
+        &mut self,
+        index: WorkloadIndex,
+        (cause, data): (EncodedCause<'_>, &[u8]),
+        store: &mut GroupStore,
+        observer: &mut impl ApplyObserver,
+    ) -> InputOffset {
+        let Some(due_by) = self.find_imported_due_time(index) else {
+            let mut buffer = Vec::new();
+            let cause = self.mark_imported(cause, &mut buffer);
+            return self.save_historical_input(index, (cause, data), store, observer);
+        };
+        self.end_range(
+            index,
+            self.workloads[index].may_have_due_timer(due_by).then_some(due_by),
+            store,
+            observer,
+        );
+        self.store_input(index, self.time, (cause, data), store, observer)
+    }
+
+    /// Saves the copy of the input at `original_offset`, which is imported if that one is.
+    pub(crate) fn save_copy(
+        &mut self,
+        (index, original_offset): (WorkloadIndex, InputOffset),
+        (cause, data): (EncodedCause<'_>, &[u8]),
+        store: &mut GroupStore,
+        observer: &mut impl ApplyObserver,
+    ) -> InputOffset {
+        let workload = &self.workloads[index];
+        if !workload.is_imported_input(original_offset) || self.is_import_open(workload.app) {
+            return self.save_input(index, (cause, data), store, observer);
+        }
+        let redriven_at = self.restore_pause.map_or(self.time, |pause| pause.restored_time);
+        let imported_due_time = self.find_imported_due_time(index);
+        if imported_due_time != Some(redriven_at) {
+            // The timers that are due after an earlier imported range, and by now, are live.
+            for due_by in imported_due_time.into_iter().chain([redriven_at]) {
+                self.end_range(
+                    index,
+                    self.workloads[index].may_have_due_timer(due_by).then_some(due_by),
+                    store,
+                    observer,
+                );
+            }
+            self.get_workload_import(index).redriven_at = Some(redriven_at);
+        }
+        let mut buffer = Vec::new();
+        let cause = self.mark_imported(cause, &mut buffer);
+        self.store_input(index, self.time, (cause, data), store, observer)
+    }
+
+    /// If a timer with `deadline` belongs to the workload's last range, and that is imported, ends the range with an
+    /// input that fires the timer. Returns whether it did.
+    pub(crate) fn fire_imported_timer(
+        &mut self,
+        index: WorkloadIndex,
+        deadline: Timestamp,
+        store: &mut GroupStore,
+        observer: &mut impl ApplyObserver,
+    ) -> bool {
+        let due_by = self.find_imported_due_time(index).filter(|due_by| deadline <= *due_by);
+        if due_by.is_some() {
+            self.end_range(index, due_by, store, observer);
+        }
+        due_by.is_some()
+    }
+
+    /// Returns the latest deadline of the timers that belong to the workload's last range. Returns `None` if that is
+    /// live, or if the import is open.
+    fn find_imported_due_time(&self, index: WorkloadIndex) -> Option<Timestamp> {
+        let workload = &self.workloads[index];
+        let import = workload.import.as_ref().filter(|_| workload.is_in_imported_range())?;
+        import.redriven_at.or_else(|| self.find_cutover_time(workload.app))
+    }
+
+    /// Ends the workload's last range, after an input that fires the timers up to `due_by` if that is present.
+    fn end_range(
+        &mut self,
+        index: WorkloadIndex,
+        due_by: Option<Timestamp>,
+        store: &mut GroupStore,
+        observer: &mut impl ApplyObserver,
+    ) {
+        if let Some(due_by) = due_by {
+            let (encoded, mut buffer) =
+                (encode_value(&InputCause::AdvanceTime { due_by }), Vec::new());
+            let cause = match self.workloads[index].is_in_imported_range() {
+                true => self.mark_imported(EncodedCause(&encoded), &mut buffer),
+                false => EncodedCause(&encoded),
+            };
+            self.store_input(index, self.time, (cause, &[]), store, observer);
+        }
+        let end = self.workloads[index].input_tail;
+        let range_ends = &mut self.get_workload_import(index).range_ends;
+        // An empty range joins its neighbors.
+        if range_ends.pop_if(|last| *last == end).is_none() {
+            range_ends.push(end);
+        }
+    }
+
+    fn get_workload_import(&mut self, index: WorkloadIndex) -> &mut WorkloadImport {
+        let workload = self.workloads.get_mut(index).expect("the caller found the workload");
+        workload.import.as_mut().expect("the workload has an imported input")
+    }
+}
