@@ -120,6 +120,7 @@ The figures are those of their time. `bugs/` has one file for each investigated 
 
 - [The HTTP API and the record commands](http-api.md)
 - [Safe retries over HTTP without a key for each record](http-producers.md)
+- [Imported history](imported-history.md)
 - [The gateway's cost for each request](gateway-request-cost.md)
 - [Calls and live queries](calls-and-live-queries.md)
 - [Repeating `append --idempotency-prefix`](repeated-appends.md)

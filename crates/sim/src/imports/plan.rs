@@ -4,9 +4,9 @@ use std::time::Duration;
 
 use futures_util::future::{join, join_all};
 use rand::{RngExt, SeedableRng, rngs::StdRng};
-use tailfold_client::{Client, FaultSelection, RecordSlice};
+use tailfold_client::{Client, FaultSelection, ImportSource};
 use tailfold_protocol::{
-    AppId, Timestamp,
+    AppId, Error, Timestamp,
     deployment::GuestLimits,
     import::ImportRecord,
     metadata::Change,
@@ -58,6 +58,35 @@ impl PlannedInput {
     ) -> Self {
         let data = format_input(kind, deadline_us, key, time_us) + &" ".repeat(padding_bytes);
         Self { key, kind, deadline_us, time_us, data }
+    }
+}
+
+/// A file whose read with `failure_index` fails, counted over both passes.
+struct FailingFile<'a> {
+    inputs: &'a [PlannedInput],
+    next_index: usize,
+    read_count: usize,
+    failure_index: usize,
+}
+
+impl ImportSource for FailingFile<'_> {
+    fn read_record(&mut self) -> Result<Option<(ImportRecord<'_>, u64)>, Error> {
+        let Some(PlannedInput { key, time_us, data, .. }) = self.inputs.get(self.next_index) else {
+            return Ok(None);
+        };
+        if self.read_count == self.failure_index {
+            return Err(Error::Unavailable("the read has failed".into()));
+        }
+        (self.next_index, self.read_count) = (self.next_index + 1, self.read_count + 1);
+        Ok(Some((
+            ImportRecord { key, original_time: Timestamp(*time_us), data: data.as_bytes() },
+            self.next_index as u64,
+        )))
+    }
+
+    fn rewind_records(&mut self) -> Result<(), Error> {
+        self.next_index = 0;
+        Ok(())
     }
 }
 
@@ -171,19 +200,12 @@ impl Plan {
         let (mut random, mut continued_count) =
             (StdRng::seed_from_u64(seed ^ group_index as u64), 0);
         for file in &self.files[group_index] {
-            let records = Vec::from_iter(file.iter().map(|input| ImportRecord {
-                key: input.key,
-                original_time: Timestamp(input.time_us),
-                data: input.data.as_bytes(),
-            }));
             loop {
                 let limit = Duration::from_millis(10 << random.random_range(1..10));
-                match timeout(
-                    limit,
-                    client.import_file(app, "history", &mut RecordSlice::new(&records)),
-                )
-                .await
-                {
+                let failure_index = random.random_range(file.len()..3 * file.len());
+                let mut source =
+                    FailingFile { inputs: file, next_index: 0, read_count: 0, failure_index };
+                match timeout(limit, client.import_file(app, "history", &mut source)).await {
                     Ok(Ok(report)) => {
                         break continued_count +=
                             u64::from((1..report.record_count).contains(&report.skipped_count));
@@ -213,9 +235,7 @@ impl Plan {
                         break (app, status);
                     }
                 }
-                Err(tailfold_protocol::Error::UnknownApplication(_)) => {
-                    self.deploy_module(client, true).await
-                }
+                Err(Error::UnknownApplication(_)) => self.deploy_module(client, true).await,
                 Err(_) => {}
             }
             sleep(POLL_INTERVAL).await;

@@ -184,10 +184,12 @@ async fn no_consumer_receives_a_payout_of_the_old_system_unless_it_asks() {
     expected.retain(|(_, is_imported)| !is_imported);
     assert_eq!(fixture.list_payouts("").await, expected);
 
-    let (mut peer, mut consumed) = (Peer::connect(&fixture).await, Vec::new());
+    let (mut peer, mut consumed) =
+        (Peer::connect_as(&fixture, "consumer --role consumer").await, Vec::new());
     for partition in 0..SHARD_COUNT {
         let mut offset = 0;
-        while let records = fetch_records(&mut peer, "old", (partition, offset)).await.unwrap()
+        while let records =
+            fetch_records(&mut peer, "old.outputs", (partition, offset)).await.unwrap()
             && let Some(last) = records.last()
         {
             offset = last.offset + 1;
@@ -239,7 +241,7 @@ async fn names_the_line_of_an_invalid_record_and_saves_nothing_of_its_file() {
         .await;
     reply.assert_command_failure("with other keys or times");
 
-    let token = super::kafka::support::create_token(&fixture, "--role producer").await;
+    let token = super::kafka::support::create_token(&fixture, "producer --role producer").await;
     fixture.write_file("token", &token);
     for action in [&format!("--file - {FIELDS}"), "--finish", "--abandon 1"] {
         let reply = fixture

@@ -1,0 +1,48 @@
+# Imported history
+
+## The problem
+
+A company that moved 400 days of entries with `append` got all of them stamped with that day, so last December's ledger was empty.
+An import must keep the original times, survive any interruption, and never make a subscriber repeat an old payment.
+
+## Two times
+
+An imported input has its original time and the time at which the log saved it.
+
+| Option | Gain | Cost |
+|---|---|---|
+| The timestamp is the log's time, and a mark has the original one | Whatever reads a timestamp as the log's time stays right | The fold, timers, exports, explanations and backtests must each choose a time. The store indexes inputs by timestamp, so a past state needs a second index, or a binary search with a read of the archive at each step |
+| **The timestamp is the original time, and the mark `imported_at` has the log's** | The fold, the store's index and every audit work unchanged | Two readers had to be checked: the leader's latency sample, which now skips imported inputs, and the agent's test for uncommitted inputs, which stays right because no original time follows its entry |
+
+The first was the plan, and its mark was already encoded. Reading the store changed it: trims and backups go by the times of segments and
+entries, and never by an input's. So the only users of an input's timestamp are those that need the original time.
+
+## Which outputs are imported
+
+A timer's outputs have the offset of the input that it precedes. A live input can therefore be preceded by timers from both sides of the cutover.
+
+- **The runtime marks each transaction.** It would need the cutover in every later input, and a new field in steps and effects.
+- **The shard keeps the two kinds apart** (chosen). Where they meet, it saves an input that only fires the timers up to a time. An
+  output or a message is then imported if its input's offset is, which the shard decides alone. The same rule covers a redrive after the
+  cutover: a live input first fires the timers that are due, and an imported one afterward fires those that the copy has set for the past.
+
+The extra input is saved only if the workload has a due timer or waiting inputs, so `--finish` touches no workload, and an idle ledger gets none.
+
+A redrive that saw its original time would compute historical deadlines, but a guest's time would then decrease, and the store's index needs
+the order. Marking every descendant of its timers as imported would silently withhold a recurring payout for ever. So a timer that a redrive sets
+for the future is live, and the manual says so.
+
+Imported outputs are left out of the watermarks of their application. A subscriber from the earliest output skips them as it skips other
+applications' outputs, without reading them, and a Kafka consumer shows no lag.
+
+## Each record once
+
+Idempotency keys expire after a day, and cost memory for each record. A shard instead stores one count for each file: the records of that shard
+that it has saved. The shard count is fixed, so a record has the same index in every run. A file's id is the hash of its records, so it
+does not depend on the name or on line endings, and a second hash of the keys and times catches a run with another timezone.
+
+An edited file has another id. Its first record for a key then either precedes the stored time, or equals the first stored record at that
+time, whose hash each workload keeps. Both are refused.
+
+Reserving a file's keys before its first record would also refuse a later file whose keys the earlier one has not reached. It needs a
+set of keys in each checkpoint, and a rollback across shards, and only narrows a window whose outcome is a visible error. It was not built.
