@@ -110,9 +110,12 @@ pub enum ShardRequest {
     /// Returns `RedriveCounts`, of the requests with this [`crate::origin::RedriveCall::id`].
     GetRedriveCounts { app: AppId, call_id: u64 },
     /// Returns `Prefix`.
+    #[serde(rename = "FindImport")]
     FindPrefix(crate::idempotency_prefix::PrefixRef),
     /// Precedes the new records that `file_hash` covers. Returns `Prefix`.
+    #[serde(rename = "RecordImport")]
     RecordPrefix {
+        #[serde(rename = "import")]
         prefix: crate::idempotency_prefix::PrefixRef,
         file_hash: Option<u64>,
         #[serde(default, with = "crate::version::optional_since_v5")]
@@ -269,6 +272,7 @@ pub enum ShardResponse {
     Origins(Vec<(InputOffset, InputOrigin)>),
     Delivered(DeliveryReceipt),
     RedriveCounts(crate::metadata::RedriveSummary),
+    #[serde(rename = "Import")]
     Prefix(crate::idempotency_prefix::PrefixStatus),
     Deltas(crate::delta::DeltaBatch),
     ModuleRange(crate::blob::BlobRange),

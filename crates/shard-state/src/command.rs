@@ -156,7 +156,9 @@ pub enum Command {
     /// The first command of an entry whose time is not confirmed. See `time_jumps`.
     MarkTimeUnconfirmed,
     /// The leader has checked the shard and the application.
+    #[serde(rename = "RecordImport")]
     RecordPrefix {
+        #[serde(rename = "import")]
         prefix: PrefixRef,
         file_hash: Option<u64>,
         #[serde(default, with = "tailfold_protocol::version::since_v5")]

@@ -26,7 +26,7 @@ pub struct ApplicationControl {
     pub(super) review_cursor: Option<WorkloadIndex>,
     #[serde(default, with = "tailfold_protocol::version::since_v4")]
     pub(super) redrive_counts: RedriveCounts,
-    #[serde(default, with = "tailfold_protocol::version::since_v4")]
+    #[serde(default, rename = "imports", with = "tailfold_protocol::version::since_v4")]
     pub(super) prefix_usages: PrefixUsages,
 }
 
