@@ -10,7 +10,12 @@ use tailfold_audit::{
     StatePoint,
 };
 use tailfold_client::Client;
-use tailfold_protocol::{Error, Timestamp, deployment::GuestLimits};
+use tailfold_protocol::{
+    Error, Timestamp,
+    deployment::GuestLimits,
+    message::{Request, Response},
+    shard::{ShardRequest, ShardResponse},
+};
 use tailfold_transfer_guest::{self as guest, APP_NAME, format_key};
 use tokio::task::JoinHandle;
 
@@ -116,6 +121,20 @@ impl Simulation {
         tasks.into_iter().try_for_each(|task| self.finish_backtest(task, true).map(drop))
     }
 
+    /// Returns a time that every shard has reached, which an estimate from the clocks need not be.
+    fn fetch_reached_time(&mut self) -> Result<Timestamp, Violation> {
+        let (mut time, map) = (Timestamp(i64::MAX), self.world.config.initial_map.clone());
+        for shard in map.list_shards() {
+            match self.require_response(shard, Request::Shard(ShardRequest::GetStatus))? {
+                Response::Shard(ShardResponse::Status(status)) => {
+                    time = time.min(status.shard_time)
+                }
+                other => fail!(Liveness, "shard {shard} returned {other:?} as its status"),
+            }
+        }
+        Ok(time)
+    }
+
     /// Divides the settled history at the time of an output. The two periods together must list each
     /// output of another version once, in order.
     pub(super) fn verify_backtests(&mut self) -> Result<(), Violation> {
@@ -124,9 +143,9 @@ impl Simulation {
             histories.extend(self.read_output_data(&key)?.map(|outputs| (key, outputs)));
         }
         let outputs = Vec::from_iter(histories.iter().flat_map(|(_, outputs)| outputs));
-        let (now, random) = (self.estimate_shard_time(), &mut self.world.scheduler.random);
+        let (reached_time, random) = (self.fetch_reached_time()?, &mut self.world.scheduler.random);
         let time = match outputs.len() {
-            0 => Timestamp(now.0 - 1_000_000),
+            0 => reached_time,
             count => Timestamp(i64::from_le_bytes(
                 outputs[random.random_range(0..count)][TIME_RANGE].as_chunks().0[0],
             )),
