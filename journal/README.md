@@ -93,6 +93,7 @@ The figures are those of their time. `bugs/` has one file for each investigated 
 - [Idempotency keys](idempotency-keys.md)
 - [Lookups of idempotency keys](key-lookups.md)
 - [Trimming, the archive and repair](retention-and-archive.md)
+- [Legal holds](legal-holds.md)
 - [Deltas](deltas.md)
 - [Restores](restores.md)
 - [Snapshots within the bulk budget](snapshot-uploads.md)

@@ -46,6 +46,7 @@ mod faults;
 mod follower;
 mod import;
 mod key_lookup;
+mod legal_holds;
 mod listing;
 mod live_query;
 mod map_cache;

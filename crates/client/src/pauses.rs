@@ -121,8 +121,7 @@ impl Client {
         let map = self.send_change(&context, &build_change(app_name, key, action)).await?;
         let app = map.find_application(app_name)?;
         let id = map.applications[app.0 as usize].latest_directive;
-        let shards =
-            key.map_or_else(|| map.list_shards().collect(), |key| vec![map.locate_shard(app, key)]);
+        let shards = map.select_shards(app, key);
         let find_directive = |response| {
             let status = expect_variant!(response, ShardResponse::Application)?;
             Ok((status.latest_directive >= id).then_some(()))

@@ -350,6 +350,7 @@ fn build_cluster_map(
         // Every node is new, and the pause keeps the history only from version 4 on.
         map.active_version = tailfold_protocol::version::FormatVersion::LATEST;
         map.start_restore_pause(config.time, phase);
+        map.legal_holds.needs_confirmation = true;
         // `resume --all` still waits for the backlog of an application that can have no message loop.
         let delays_appends = settings.skips_restore_pause;
         let exempt_deployments = (timer_free_applications.iter())

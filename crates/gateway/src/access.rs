@@ -153,6 +153,18 @@ impl Caller {
         self.authorize_prefix(action, &path.app, &path.key).await
     }
 
+    /// Admits a request without a body that changes `app`, and returns the client that sends it.
+    pub(crate) async fn begin_application_change(
+        &self,
+        app: &str,
+        change_key: crate::idempotency_key::ChangeKey,
+        request: axum::extract::Request,
+    ) -> Result<tailfold_client::Client, ApiError> {
+        self.authorize_prefix(Action::Administer, app, "").await?;
+        self.refuse_body(request).await?;
+        Ok(change_key.bind_client(&self.gateway.client))
+    }
+
     pub(crate) fn get_auditor(&self) -> Auditor {
         self.gateway.auditor.with_token(self.grant.name.clone())
     }

@@ -495,7 +495,7 @@ pub fn describe_redrive(
     Ok(format_redrive_start(&describe_workloads(name, key)?, is_dismissal))
 }
 
-fn describe_workloads(name: &str, key: Option<&str>) -> Result<String, Error> {
+pub(crate) fn describe_workloads(name: &str, key: Option<&str>) -> Result<String, Error> {
     if key == Some("") {
         return Err(Error::InvalidRequest("the workload key is empty".into()));
     }

@@ -4,6 +4,8 @@
 //! the administration log and older modules from its store synchronously.
 
 mod applications;
+mod key_names;
+mod legal_holds;
 mod module_changes;
 mod recovery;
 mod replicated;
@@ -26,6 +28,7 @@ use tailfold_protocol::{
     message::{Message, Request, Response},
     metadata::{AdminLogRecord, Change, MetadataRequest, MetadataResponse},
     records::InputRecord,
+    time::select_earliest,
     version::FormatVersion,
 };
 use tailfold_service::{Consensus, Context, Requester, RestoreError, Service, Session};
@@ -260,6 +263,19 @@ impl Metadata {
         Some(now + EXPIRY_CHECK_INTERVAL)
     }
 
+    /// Advances the time of an idle group once a key name has expired. Returns the time of the next check.
+    fn expire_key_names(&mut self, context: &mut Context<'_>) -> Option<MonotonicTime> {
+        let (metadata, now) = (self.state.metadata.as_ref()?, context.now.monotonic);
+        let expiry = metadata.key_names.find_next_expiry(&metadata.map)?;
+        if now >= self.next_own_proposal_at
+            && get_proposal_time(context).is_some_and(|time| time >= expiry)
+        {
+            self.next_own_proposal_at = now + EXPIRY_CHECK_INTERVAL;
+            self.is_time_advance_requested = true;
+        }
+        Some(now + EXPIRY_CHECK_INTERVAL)
+    }
+
     fn answer_read(
         &self,
         consensus: &dyn Consensus,
@@ -268,7 +284,7 @@ impl Metadata {
     ) -> Result<MetadataResponse, Error> {
         let metadata = self.state.metadata.as_ref().expect("a read follows the initialization");
         match request {
-            MetadataRequest::GetClusterMap => {
+            MetadataRequest::GetClusterMap | MetadataRequest::GetLegalHolds => {
                 Ok(MetadataResponse::ClusterMap(session.filter_map(&metadata.map)))
             }
             MetadataRequest::GetDeployment { app, deployment: id } => {
@@ -314,7 +330,9 @@ impl Metadata {
                     let (actor, description) = decode_value(data)?;
                     Ok(AdminLogRecord { offset: offset.0, timestamp, actor, description })
                 });
-                records.collect::<Result<_, Error>>().map(MetadataResponse::AdminLog)
+                let mut records = records.collect::<Result<Vec<_>, Error>>()?;
+                metadata.key_names.insert_keys(&metadata.map, &mut records);
+                Ok(MetadataResponse::AdminLog(records))
             }
             MetadataRequest::GetChangeResult { change_id } => {
                 Ok(MetadataResponse::ChangeResult(self.state.find_known_result(change_id)))
@@ -342,6 +360,10 @@ fn authorize_request(
         session.find_grant(map)?.map_or_else(|| peer.to_string(), |grant| grant.name.clone());
     match request {
         MetadataRequest::GetClusterMap | MetadataRequest::GetChangeResult { .. } => {}
+        MetadataRequest::GetLegalHolds => {
+            let grant = session.find_grant(map)?;
+            grant.map_or(Ok(()), |grant| grant.authorize_own_scope(Action::Audit))?;
+        }
         MetadataRequest::GetDeployment { .. }
         | MetadataRequest::GetApplicationUpdate { .. }
         | MetadataRequest::ReadAdminLog { .. } => {
@@ -387,6 +409,8 @@ fn authorize_request(
                 | Change::Promote { app, .. }
                 | Change::Rollback { app, .. }
                 | Change::IssueDirective { app, .. }
+                | Change::AddLegalHold { app, .. }
+                | Change::RemoveLegalHold { app, .. }
                 | Change::CompleteRedrive { app, .. }
                 | Change::RecordRedrive { app, .. } => {
                     session.authorize_action(map, Action::Administer, Scope::Application(app))?;
@@ -523,7 +547,10 @@ impl Service for Metadata {
             context.consensus.propose_entry(encode_stored(&Command::AdvanceTime { time }).into());
         }
         if self.state.metadata.is_some() || self.has_proposed_initialization {
-            return self.propose_own_change(context);
+            return select_earliest(
+                self.propose_own_change(context),
+                self.expire_key_names(context),
+            );
         } else if !context.consensus.can_propose() {
             return Some(context.now.monotonic + RETRY_INTERVAL);
         }

@@ -16,6 +16,8 @@ use tailfold_protocol::{
 
 use crate::{
     applications::{Applications, describe_redrive},
+    key_names::KeyNames,
+    legal_holds::{HoldChange, confirm_holds},
     recovery::record_shard_recovery,
     tokens::{create_token, expire_tokens, revoke_token, update_token},
 };
@@ -30,11 +32,18 @@ pub struct MetadataState {
     /// The group's count of overrides at the last recovery.
     #[serde(default, with = "tailfold_protocol::version::since_v2")]
     pub(crate) override_count: u32,
+    #[serde(default, with = "tailfold_protocol::version::since_v5")]
+    pub(crate) key_names: KeyNames,
 }
 
 impl MetadataState {
     pub fn new(map: Arc<ClusterMap>) -> Self {
-        Self { map, applications: Applications::default(), override_count: 0 }
+        Self {
+            map,
+            applications: Applications::default(),
+            override_count: 0,
+            key_names: KeyNames::default(),
+        }
     }
 
     /// Applies `change` whole or not at all. Returns its description, or `None` if it has no effect.
@@ -114,6 +123,15 @@ impl MetadataState {
                 map.restore_pause = None;
                 "ended the pause of the restored cluster".into()
             }
+            Change::AddLegalHold { app, key, reason } => {
+                HoldChange { app, key: key.as_deref(), reason, time }
+                    .add_hold(&mut map, &mut self.key_names)?
+            }
+            Change::RemoveLegalHold { app, key, reason } => {
+                HoldChange { app, key: key.as_deref(), reason, time }
+                    .remove_hold(&mut map, &mut self.key_names)?
+            }
+            Change::ConfirmLegalHolds => confirm_holds(&mut map.legal_holds, time),
             Change::RevokeToken { name } => revoke_token(&mut map, name)?,
             Change::UpdateToken { name, allow_non_idempotent } => {
                 update_token(&mut map, name, *allow_non_idempotent)?

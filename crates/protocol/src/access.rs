@@ -195,6 +195,12 @@ impl Grant {
         self.app.is_none() && self.key_prefix.is_empty()
     }
 
+    /// Like [`Self::authorize_action`], for all that the grant covers.
+    pub fn authorize_own_scope(&self, action: Action) -> Result<(), Error> {
+        let app = self.app.as_deref().unwrap_or("*");
+        self.authorize_action(action, Scope::Workloads { app, key_prefix: &self.key_prefix })
+    }
+
     /// Returns `PermissionDenied` unless the role permits `action` and the grant covers `scope`.
     pub fn authorize_action(&self, action: Action, scope: Scope<'_>) -> Result<(), Error> {
         let covers_app = |app: &str| self.app.as_deref().is_none_or(|granted| granted == app);

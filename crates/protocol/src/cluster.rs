@@ -10,6 +10,7 @@ use serde::{Deserialize, Serialize};
 use crate::{
     AppId, DeploymentId, Digest, DirectiveId, Error, GroupId, LaneId, NodeId, Role, Timestamp,
     access::{Action, Grant, Scope},
+    legal_hold::{LegalHold, LegalHolds},
     machine::Target,
     restore_pause::{DrainPolicy, RestorePause, RestorePhase},
     version::{FormatVersion, since_v2},
@@ -68,6 +69,8 @@ pub struct ClusterMap {
     /// Has no meaning once the shards have ended `restore_pause`.
     #[serde(default, with = "crate::version::since_v4")]
     pub drain_policy: DrainPolicy,
+    #[serde(default, with = "crate::version::since_v5")]
+    pub legal_holds: LegalHolds,
 }
 
 /// The tokens of the map from which the metadata group continued after its latest recovery.
@@ -182,6 +185,7 @@ impl ClusterMap {
             override_count: 0,
             unreported_shards: BTreeSet::new(),
             settled_override_counts: BTreeMap::new(),
+            legal_holds: LegalHolds::default(),
             recovered_tokens: RecoveredTokens::default(),
         }
     }
@@ -250,6 +254,11 @@ impl ClusterMap {
         locate_shard(self.shards.len() as u32, app, key)
     }
 
+    /// Returns the shard of the workload `key`, or without it every shard.
+    pub fn select_shards(&self, app: AppId, key: Option<&str>) -> Vec<GroupId> {
+        key.map_or_else(|| self.list_shards().collect(), |key| vec![self.locate_shard(app, key)])
+    }
+
     /// Returns the lane that hosts `group` on every log node.
     pub fn get_lane(&self, group: GroupId) -> LaneId {
         match group {
@@ -294,9 +303,11 @@ impl ClusterMap {
         }
     }
 
-    /// Returns the map for a node or client that must not see the token hashes.
+    /// Returns the map for a node or client that must see neither the token hashes nor the legal holds.
     pub fn clone_without_tokens(&self) -> Self {
-        Self { tokens: BTreeMap::new(), recovered_tokens: Default::default(), ..self.clone() }
+        let legal_holds = LegalHolds { holds: Vec::new(), ..self.legal_holds };
+        let (tokens, recovered_tokens) = Default::default();
+        Self { tokens, recovered_tokens, legal_holds, ..self.clone() }
     }
 
     /// Returns the map that the directory of a node with `role` holds. A client's states a version that
@@ -312,6 +323,19 @@ impl ClusterMap {
                 ..clone_public()
             },
         }
+    }
+
+    /// Returns the legal holds whose workloads `grant` may audit.
+    pub fn list_legal_holds(&self, grant: &Grant) -> Vec<LegalHold> {
+        let can_audit = |hold: &&LegalHold| {
+            let app = &self.applications[hold.app.0 as usize].name;
+            let scope = match &hold.key {
+                Some(key) => Scope::Workloads { app, key_prefix: key },
+                None => Scope::Application(app),
+            };
+            grant.authorize_action(Action::Audit, scope).is_ok()
+        };
+        self.legal_holds.holds.iter().filter(can_audit).cloned().collect()
     }
 
     /// Removes what `grant` may not describe. The log nodes remain, because clients connect to them.

@@ -21,6 +21,7 @@ pub mod import;
 pub mod input_digest;
 pub mod kafka;
 pub mod key_search;
+pub mod legal_hold;
 pub mod limits;
 pub mod live_query;
 pub mod machine;

@@ -40,6 +40,8 @@ pub enum MetadataRequest {
     /// Returns `UploadOffset`. A [`Change::Deploy`] of `app` can then hold a [reference](crate::blob)
     /// to the complete module, and fails with `NotFound` if the leader no longer has it. Needs format version 5.
     UploadModule { app: String, range: crate::blob::BlobRange },
+    /// Like `GetClusterMap`, but refuses a token that may audit nothing, whose map has no legal holds.
+    GetLegalHolds,
 }
 
 /// What the sender of a release or a directive knew of its application, so that a late request undoes
@@ -217,6 +219,20 @@ pub enum Change {
         node: NodeId,
         info: NodeInfo,
     },
+    /// Has no effect if the hold exists.
+    AddLegalHold {
+        app: String,
+        key: Option<String>,
+        reason: String,
+    },
+    /// Removes the hold that has `reason`, or else the only one that `app` and `key` have had.
+    RemoveLegalHold {
+        app: String,
+        key: Option<String>,
+        reason: String,
+    },
+    /// Lets a restored cluster trim.
+    ConfirmLegalHolds,
 }
 
 /// An application's last directive in a shard, which a rewind of the metadata group has lost.

@@ -221,6 +221,9 @@ pub struct ApplicationStatus {
     /// Present if the application began with an import.
     #[serde(default, with = "crate::version::optional_since_v5")]
     pub import: Option<crate::import::ImportStatus>,
+    /// The [`crate::legal_hold::LegalHolds::changed_at`] that has taken effect.
+    #[serde(default, with = "crate::version::optional_since_v5")]
+    pub holds_changed_at: Option<Timestamp>,
 }
 
 /// Omits the kinds that the encoding's version lacks, so that an older client still gets a status.

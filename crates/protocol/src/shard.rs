@@ -328,6 +328,9 @@ pub struct WorkloadInfo {
     /// `None` if no agent has reported its load to the leader.
     #[serde(default, with = "crate::version::optional_since_v5")]
     pub cost: Option<usage::WorkloadCost>,
+    /// The time from which a legal hold keeps the history.
+    #[serde(default, with = "crate::version::optional_since_v5")]
+    pub held_from: Option<Timestamp>,
 }
 
 impl WorkloadInfo {

@@ -88,6 +88,7 @@ impl Session {
         let mut filtered = map.clone_without_tokens();
         if let Ok(Some(grant)) = self.find_grant(map) {
             filtered.restrict_to_scope(grant);
+            filtered.legal_holds.holds = map.list_legal_holds(grant);
         }
         Arc::new(filtered)
     }

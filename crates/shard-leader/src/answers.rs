@@ -8,6 +8,7 @@ use tailfold_protocol::{
     deployment::Deployment,
     kafka::{KafkaQuery, KafkaResponse, OutputTarget},
     key_search::KeySearch,
+    legal_hold::HistoryStart,
     limits::MAX_KEY_BYTES,
     live_query::{MAX_ARGUMENT_BYTES, QueryOutcome},
     origin::MAX_ORIGINS_PER_READ,
@@ -270,7 +271,7 @@ fn select_workload_answer(
         WorkloadQuery::OutputsOfInput { offset, timestamp, .. } => {
             state.history.check_receipt(offset, timestamp)?;
             // Trimmed outputs would look like an input that has none.
-            check_time(state, timestamp.min(state.time))?;
+            check_time(state, workload, timestamp.min(state.time))?;
             let found = index.and_then(|index| state.get_workload(index));
             let offset =
                 found.map_or(offset, |workload| workload.get_faults().find_last_copy(offset));
@@ -284,7 +285,8 @@ fn select_workload_answer(
             )
         }
         WorkloadQuery::OffsetAtTime { time } => {
-            let time = time.map_or(Ok(state.horizon_start), |time| check_time(state, time))?;
+            let time = time.unwrap_or(get_history_start(state, workload));
+            check_time(state, workload, time)?;
             (
                 index.map(|workload| Query::OffsetAtTime { workload, time }),
                 Ok(ShardResponse::Offset(InputOffset(0))),
@@ -300,9 +302,11 @@ fn select_workload_answer(
         ),
         WorkloadQuery::FirstUnexpired { log, from } => {
             let horizon_start = describer.get_horizon_start();
-            let expiry = match log {
-                LogKind::Inputs => Expiry::InputsThrough(horizon_start),
-                LogKind::Outputs => {
+            let expiry = match (log, find_hold_start(state, workload)) {
+                (LogKind::Inputs, Some(start)) => Expiry::InputsThrough(start.time),
+                (LogKind::Outputs, Some(start)) => Expiry::OutputsBelow(start.sequence),
+                (LogKind::Inputs, None) => Expiry::InputsThrough(horizon_start),
+                (LogKind::Outputs, None) => {
                     let first = state.get_readable_outputs(store, horizon_start).first;
                     Expiry::OutputsBelow(first.max(state.output_times.get_expired_end()))
                 }
@@ -335,20 +339,37 @@ pub fn check_queued_read(state: &ShardState, request: &ShardRequest) -> Result<(
             query:
                 WorkloadQuery::OutputsOfInput { timestamp: time, .. }
                 | WorkloadQuery::OffsetAtTime { time: Some(time) },
-            ..
-        } => check_time(state, time.min(state.time)).map(drop),
+            ref workload,
+        } => check_time(state, workload, time.min(state.time)),
         _ => Ok(()),
     }
 }
 
+/// An agent, which names a workload by its index, needs no held history.
+pub fn find_hold_start(state: &ShardState, workload: &WorkloadRef) -> Option<HistoryStart> {
+    let WorkloadRef::Key { app, key } = workload else { return None };
+    state.find_hold_start(*app, key)
+}
+
+fn get_history_start(state: &ShardState, workload: &WorkloadRef) -> Timestamp {
+    match workload {
+        WorkloadRef::Key { app, key } => state.get_history_start(*app, key),
+        WorkloadRef::Index(_) => state.horizon_start,
+    }
+}
+
 /// Every later input is stamped after `state.time`, so the inputs up to a valid time are final.
-fn check_time(state: &ShardState, requested: Timestamp) -> Result<Timestamp, Error> {
-    let (start, end) = (state.horizon_start, state.time);
+fn check_time(
+    state: &ShardState,
+    workload: &WorkloadRef,
+    requested: Timestamp,
+) -> Result<(), Error> {
+    let (start, end) = (get_history_start(state, workload), state.time);
     if requested < start {
         Err(Error::BeforeHorizon { requested, start, end })
     } else if requested > end {
         Err(Error::InFuture { requested, start, end })
     } else {
-        Ok(requested)
+        Ok(())
     }
 }

@@ -11,6 +11,7 @@ use tailfold_protocol::{
     blob::{decode_reference, encode_reference},
     cluster::ClusterMap,
     deployment::Deployment,
+    legal_hold::LegalHolds,
     message::{Message, Request, Response},
     metadata::{MetadataRequest, MetadataResponse},
     release::Releases,
@@ -19,7 +20,7 @@ use tailfold_protocol::{
     wait::SLOWDOWN_RESOLUTION,
 };
 use tailfold_service::Context;
-use tailfold_shard_state::{Command, Directory, ShardState};
+use tailfold_shard_state::{Command, Directory, HoldUpdate, ShardState};
 use tailfold_storage::GroupStore;
 
 use crate::{
@@ -63,6 +64,8 @@ pub struct ConfigurationSync {
     /// The shard time at which a review of pauses was last proposed.
     review_proposed_at: Timestamp,
     proposed_retention_version: u64,
+    /// The `changed_at` of the last proposed legal holds.
+    proposed_holds: Timestamp,
     proposed_slowdown: Option<Period>,
     has_proposed_drain: bool,
     has_proposed_resumption: bool,
@@ -98,6 +101,25 @@ impl ConfigurationSync {
         if change.is_none_or(|change| change > SLOWDOWN_RESOLUTION) {
             self.proposed_slowdown = Some(period);
             proposals.push_command(Command::SetSlowdown(period));
+        }
+    }
+
+    fn replicate_holds(
+        &mut self,
+        context: &Context<'_>,
+        state: &ShardState,
+        proposals: &mut Proposals,
+    ) {
+        let map = context.cluster_map;
+        let LegalHolds { changed_at, ref holds, needs_confirmation } = map.legal_holds;
+        if changed_at > state.holds.changed_at.max(self.proposed_holds) {
+            self.proposed_holds = changed_at;
+            let local = holds.iter().filter(|hold| {
+                hold.key.as_ref().is_none_or(|key| map.locate_shard(hold.app, key) == context.group)
+            });
+            let scopes = local.map(|hold| (hold.app, hold.key.clone())).collect();
+            let update = HoldUpdate { changed_at, scopes, needs_confirmation };
+            proposals.push_command(Command::SetLegalHolds(update));
         }
     }
 
@@ -163,6 +185,8 @@ impl ConfigurationSync {
         self.record_progress(context);
         self.replicate_directory(context, state, proposals);
         self.replicate_slowdown(context, state, proposals);
+        // A hold must precede a shorter horizon that the same map has.
+        self.replicate_holds(context, state, proposals);
         let known_version = state.retention_map_version.max(self.proposed_retention_version);
         // A report follows a command from a map after the recovery, whose version is at least that time.
         // The commit of that command shows that this leader is current and has no update in flight.

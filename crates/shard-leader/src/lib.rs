@@ -79,7 +79,7 @@ impl Shard {
         isolation: Arc<Isolation>,
         seed: u64,
     ) -> Result<Self, RestoreError> {
-        store.set_fault_decoder(WorkloadTable::decode_open_faults);
+        store.set_retention_decoder(WorkloadTable::decode_retention);
         let state = state.map(|bytes| ShardState::decode_checkpoint(bytes, workloads));
         let state = match state.transpose() {
             Ok(state) => state.unwrap_or_default(),

@@ -20,7 +20,10 @@ use tailfold_service::{Context, Requester, Session};
 use tailfold_shard_state::ShardState;
 use tailfold_storage::{GroupStore, Query, ReadGuard, ReadResult, Storage};
 
-use crate::{answers::check_queued_read, tenant_reader::TenantReader};
+use crate::{
+    answers::{check_queued_read, find_hold_start},
+    tenant_reader::TenantReader,
+};
 
 /// For each application, for the agents, and for the requests of no application.
 const MAX_PENDING_READS: usize = 16_384;
@@ -291,7 +294,13 @@ impl Reads {
                 requester.send_error(context, error);
             } else {
                 let guard = self.running_queries.entry(requester).or_default();
-                self.reader.start_query(context, store, query, (tenant, guard), requester);
+                let hold_start = match &request {
+                    ShardRequest::Read { workload, .. } => find_hold_start(state, workload),
+                    _ => None,
+                };
+                let plan =
+                    store.plan_read(query).with_hold_start(hold_start.map(|start| start.time));
+                self.reader.start_query(context, plan, (tenant, guard), requester);
             }
         }
         Some(now)

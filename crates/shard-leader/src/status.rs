@@ -59,6 +59,8 @@ impl Describer<'_, '_> {
             wait: self.find_input_wait(index),
             cost: self.describe_cost(index, workload.app),
             pause: self.state.find_pause(index),
+            held_from: (self.state.find_hold_start(workload.app, &workload.key))
+                .map(|start| start.time),
             skips: workload.list_skips().to_vec(),
             open_faults: workload.get_faults().list_open().to_vec(),
             closed_fault_offset: workload.get_faults().get_closed_offset(),

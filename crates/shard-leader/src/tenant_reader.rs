@@ -8,7 +8,7 @@ use std::{
 use tailfold_flow_control::{Tenant, WorkClass};
 use tailfold_protocol::{Error, machine::JobClass};
 use tailfold_service::{Context, StoreReader};
-use tailfold_storage::{GroupStore, Query, ReadGuard, ReadResult};
+use tailfold_storage::{ReadGuard, ReadPlan, ReadResult};
 
 /// A [`StoreReader`] that counts each tenant's queries, and whose queries can be cancelled.
 pub struct TenantReader<T> {
@@ -27,8 +27,7 @@ impl<T: Send + 'static> TenantReader<T> {
     pub fn start_query(
         &mut self,
         context: &Context<'_>,
-        store: &GroupStore,
-        query: Query,
+        plan: ReadPlan,
         (tenant, guard): (Tenant, &Arc<ReadGuard>),
         tag: T,
     ) {
@@ -37,7 +36,7 @@ impl<T: Send + 'static> TenantReader<T> {
             WorkClass::RecentOutputs | WorkClass::OldOutputs => JobClass::History,
             _ => JobClass::Foreground,
         };
-        let plan = store.plan_read(query).with_guard(Arc::downgrade(guard));
+        let plan = plan.with_guard(Arc::downgrade(guard));
         self.reader.start_plan(context, plan, class, (tenant, Arc::downgrade(guard), tag));
     }
 

@@ -207,6 +207,7 @@ impl ShardState {
                     let result = self.apply_import(&request, store, observer);
                     observer.handle_result(CommandResult::Imported(result));
                 }
+                Command::SetLegalHolds(update) => self.apply_hold_update(update, store),
                 Command::SetSlowdown(period) => self.slowdown = Some(period),
                 Command::SetRetention { map_version, retention } => {
                     if map_version > self.retention_map_version {
@@ -296,7 +297,7 @@ impl ShardState {
         let offset_expiry = self.time_jumps.compute_expiry(self.time, MIN_OFFSET_LIFETIME);
         let expiry = self.horizon_start.min(self.key_expiry).min(offset_expiry);
         self.time_jumps.remove_jumps_through(expiry);
-        store.set_times(self.time, self.horizon_start, self.key_expiry);
+        store.set_times(self.time, self.get_trim_horizon(), self.key_expiry);
         store.set_trim_limit(self.find_trim_limit());
     }
 

@@ -8,10 +8,10 @@ use tailfold_protocol::{
         DecodeError, decode_stored, decode_value_in, encode_into_in, read_version_marker,
         write_version_marker,
     },
-    fault::FaultRange,
+    legal_hold::HoldStarts,
     version::FormatVersion,
 };
-use tailfold_storage::{FIRST_AUXILIARY_ROW, GroupStore};
+use tailfold_storage::{FIRST_AUXILIARY_ROW, GroupStore, WorkloadRetention};
 
 use crate::{
     checkpoint_v1::CheckpointV1, state::ShardState, workload::Workload,
@@ -61,9 +61,16 @@ impl ShardState {
 }
 
 impl WorkloadTable {
-    /// The store's [`tailfold_storage::FaultDecoder`].
-    pub fn decode_open_faults(state: &[u8]) -> Result<Vec<FaultRange>, DecodeError> {
-        decode_stored(state).map(|workload: Workload| workload.get_faults().list_open().to_vec())
+    /// The store's [`tailfold_storage::RetentionDecoder`].
+    pub fn decode_retention(
+        state: &[u8],
+        holds: &HoldStarts,
+    ) -> Result<WorkloadRetention, DecodeError> {
+        let workload: Workload = decode_stored(state)?;
+        Ok(WorkloadRetention {
+            open_faults: workload.get_faults().list_open().to_vec(),
+            held_from: holds.find_start(workload.app, Some(&workload.key)).map(|start| start.time),
+        })
     }
 
     /// Adds the next workload that a store passes to its visitor. An undecodable one does not fail

@@ -175,6 +175,8 @@ pub enum Command {
     },
     /// The leader has checked each record's encoding, limits and shard.
     Import(tailfold_protocol::import::ImportRequest),
+    /// Ignored unless it is newer than the shard's holds.
+    SetLegalHolds(crate::HoldUpdate),
 }
 
 impl Command {
@@ -195,6 +197,7 @@ impl Command {
         match self {
             Self::DeliverMessages(delivery) => Some(delivery.last_id.sent_at),
             Self::RemoveMessages { receipt_time, .. } => Some(*receipt_time),
+            Self::SetLegalHolds(update) => Some(update.changed_at),
             Self::Deploy { deployment, .. } => Some(deployment.created_at),
             // From format version 2, these are at least the time of their change.
             Self::Directives { last: DirectiveId(micros), .. }

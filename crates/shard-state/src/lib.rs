@@ -20,6 +20,7 @@ mod import;
 mod input_digests;
 mod kafka;
 mod keys;
+mod legal_holds;
 mod lineage;
 mod logged_step;
 mod output_runs;
@@ -44,6 +45,7 @@ pub use self::{
     entry_compression::{compress_entry, measure_entry},
     input_digests::MAX_DIGEST_COUNT,
     keys::{FileSearch, FoundKeys, KeyLookup, fingerprint_key, fingerprint_workload},
+    legal_holds::HoldUpdate,
     logged_step::{LoggedStep, shorten_steps},
     prediction::SpeculativeInputs,
     state::ShardState,

@@ -121,6 +121,7 @@ impl SpeculativeInputs {
             | Command::SetWorkloadLimit(_)
             | Command::RecordPrefix { .. }
             | Command::ExpireOutputs { .. }
+            | Command::SetLegalHolds(_)
             | Command::PauseLoop { .. }
             | Command::PauseWrongState { .. }
             | Command::RemoveMessages { .. }

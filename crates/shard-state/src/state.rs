@@ -15,6 +15,7 @@ use crate::{
     control::ApplicationControl,
     effects::Channels,
     kafka::KafkaState,
+    legal_holds::ShardHolds,
     lineage::{Lineage, OutputRange, restrict_position},
     output_runs::compute_trim_time,
     output_times::OutputTimes,
@@ -70,6 +71,8 @@ pub struct ShardState {
     pub time_jumps: TimeJumps,
     #[serde(default, with = "tailfold_protocol::version::since_v5")]
     pub(crate) imports: BTreeMap<AppId, crate::import::ApplicationImport>,
+    #[serde(default, with = "tailfold_protocol::version::since_v5")]
+    pub holds: ShardHolds,
 }
 
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]

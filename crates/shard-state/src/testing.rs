@@ -101,7 +101,7 @@ pub fn open_store(storage: &Storage, executor: &Arc<ManualExecutor>) -> (GroupSt
     let (mut store, checkpoint) =
         GroupStore::open(storage, Path::new("/shard"), GroupId(0), executor.clone(), 0, visit)
             .unwrap();
-    store.set_fault_decoder(WorkloadTable::decode_open_faults);
+    store.set_retention_decoder(WorkloadTable::decode_retention);
     let decode = |checkpoint: Checkpoint| {
         ShardState::decode_checkpoint(&checkpoint.service_state, workloads)
     };

@@ -215,6 +215,7 @@ impl ClusterReport {
         problems.extend(applications.iter().flat_map(diagnose_application));
         problems.extend(super::message_losses::diagnose_message_losses(&status));
         warnings.extend(super::kafka::diagnose_producers(&status));
+        warnings.extend(crate::legal_holds::diagnose_unconfirmed_holds(map));
         let load = LoadReport::new(&status, None);
         let advice = load.iter().flat_map(|load| &load.advice);
         warnings.extend(advice.filter(|advice| !problems.contains(advice)).cloned());

@@ -10,6 +10,7 @@ mod diagnosis;
 mod gateways;
 mod import;
 mod kafka;
+mod legal_holds;
 mod load;
 mod message_losses;
 mod observations;
@@ -27,6 +28,7 @@ pub use backup::{BackupReport, DamagedObjectReport, MAX_BACKUP_AGE};
 pub use cluster::{AgentReport, ClusterReport, Counts, LogNodeReport, NodeState, ShardReport};
 pub use diagnosis::{Problem, format_list};
 pub use gateways::{GatewayReport, probe_gateways};
+pub use legal_holds::{LegalHoldList, LegalHoldReport};
 pub use load::{
     AgentLoadReport, ApplicationLoadReport, BusyWorkloadReport, CostReport, HeadroomReport,
     LoadReport, ZoneLossReport, fetch_load_report,

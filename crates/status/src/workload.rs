@@ -52,6 +52,8 @@ pub struct WorkloadReport {
     pub pause: Option<PauseReport>,
     /// Where its time goes. Null before format version 5, and without agents.
     pub cost: Option<CostReport>,
+    /// The time from which a legal hold keeps the history. Null without one.
+    pub held_from: Option<String>,
     pub problems: Vec<Problem>,
 }
 
@@ -65,6 +67,7 @@ impl WorkloadReport {
             app: app_name.to_owned(),
             pause: info.pause.as_ref().map(PauseReport::from),
             key: info.key.clone(),
+            held_from: info.held_from.map(|time| time.to_string()),
             shard: shard.0,
             owner: info.owner,
             standby: info.standby,

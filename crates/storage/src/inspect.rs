@@ -77,7 +77,7 @@ pub fn inspect_store(
         indexes: Some((run.first_index, run.last_index)),
         ..FileReport::default()
     });
-    let segments = manifest.segments.iter().map(describe_segment);
+    let segments = manifest.list_segments().map(describe_segment);
     let contents = segments.chain(key_runs).chain(blobs).chain(workload_runs);
     let complete_report = |(mut content, file): (FileReport, &Arc<StoredFile>)| {
         let result = match names.remove(&file.get_name()) {
@@ -131,8 +131,9 @@ fn describe_segment(segment: &Segment) -> FileReport {
         }
         Stage::Base => ("base".to_owned(), None),
     };
+    let kind = if segment.held.is_some() { "held " } else { "" };
     FileReport {
-        description: format!("{stage} segment until {}", segment.extent.sealed_at),
+        description: format!("{kind}{stage} segment until {}", segment.extent.sealed_at),
         indexes: Some((segment.extent.first_index, segment.extent.last_index)),
         input_count: count_records(Stream::Inputs),
         output_count: count_records(Stream::Outputs),

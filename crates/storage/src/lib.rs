@@ -50,7 +50,7 @@ pub use query::{
     Expiry, MAX_READ_BYTES, MAX_SEQUENCE_READ_BYTES, Query, ReadResult, SequencedOutput,
     SequencedOutputBatch,
 };
-pub use segment::{FaultDecoder, ReadGuard};
+pub use segment::{ReadGuard, RetentionDecoder, WorkloadRetention};
 pub use store::{
     CheckpointExport, CheckpointFile, CheckpointImport, DurableCheckpoint, GroupStore, KeyFiles,
     KeySearch, LoadedImport, PieceId, ReadPlan, SegmentObject,

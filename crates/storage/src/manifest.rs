@@ -23,7 +23,8 @@ use serde::{Deserialize, Serialize};
 use tailfold_protocol::{
     Digest, LogIndex, Term, Timestamp, WorkloadIndex,
     codec::{decode_prefix_in, encode_into_in},
-    version::{FormatVersion, since_v2},
+    legal_hold::HoldStarts,
+    version::{FormatVersion, since_v2, since_v5},
 };
 use xxhash_rust::xxh3::xxh3_64;
 
@@ -33,7 +34,7 @@ use crate::{
     fs::{AlignedBuffer, BLOCK_SIZE_BYTES, FileSystem, WriteMode},
     keys::KeyRun,
     record::Tails,
-    segment::{Segment, Stage},
+    segment::{Segment, Stage, count_bases},
     tail_table::TailTable,
     workloads::{WorkloadRun, WorkloadVisitor},
 };
@@ -122,6 +123,12 @@ pub(crate) struct Manifest {
     /// After a restore, the object of each inherited file by its hash, until all are on the disk.
     #[serde(default, with = "since_v2")]
     pub remote_files: Option<Arc<BTreeMap<u128, String>>>,
+    /// At the checkpoint.
+    #[serde(default, with = "since_v5")]
+    pub holds: Arc<HoldStarts>,
+    /// In log order for each workload. They were written by the trims that left the bases.
+    #[serde(default, with = "since_v5")]
+    pub held_segments: Vec<Segment>,
     #[serde(skip)]
     pub received_damage: ReceivedDamage,
 }
@@ -143,8 +150,22 @@ impl Manifest {
         self.remote_files.as_ref()?.get(&file.hash).map(String::as_str)
     }
 
+    /// Includes the held segments.
+    pub fn list_segments(&self) -> impl DoubleEndedIterator<Item = &Segment> {
+        self.held_segments.iter().chain(&self.segments)
+    }
+
+    /// Returns the segments of a workload whose hold has `hold_start`, unless trims have not passed that.
+    pub fn find_held_history(&self, hold_start: Timestamp) -> Option<Vec<Segment>> {
+        let includes_hold =
+            |segment: &&Segment| segment.held.is_some_and(|scope| scope.includes_start(hold_start));
+        let mut held = self.held_segments.iter().filter(includes_hold).peekable();
+        held.peek()?;
+        Some(held.chain(&self.segments[count_bases(&self.segments)..]).cloned().collect())
+    }
+
     pub fn list_files(&self) -> impl Iterator<Item = &Arc<StoredFile>> {
-        let segments = self.segments.iter().map(|segment| &segment.file);
+        let segments = self.list_segments().map(|segment| &segment.file);
         let key_runs = self.key_runs.iter().map(|run| &run.file);
         let blobs = self.blobs.iter().map(|blob| &blob.file);
         segments.chain(key_runs).chain(blobs).chain(self.workload_runs.iter().map(|run| &run.file))
@@ -152,7 +173,8 @@ impl Manifest {
 
     /// In the order of [`Self::list_files`].
     pub fn list_files_mut(&mut self) -> impl Iterator<Item = &mut Arc<StoredFile>> {
-        let segments = self.segments.iter_mut().map(|segment| &mut segment.file);
+        let segments = self.held_segments.iter_mut().chain(&mut self.segments);
+        let segments = segments.map(|segment| &mut segment.file);
         let key_runs = self.key_runs.iter_mut().map(|run| &mut run.file);
         let blobs = self.blobs.iter_mut().map(|blob| &mut blob.file);
         let workload_runs = self.workload_runs.iter_mut().map(|run| &mut run.file);

@@ -25,6 +25,7 @@ from ._types import (
     FaultAction,
     ImportedFile,
     Input,
+    LegalHold,
     LiveState,
     Output,
     OutputBatch,
@@ -37,6 +38,7 @@ from ._types import (
     parse_exact_json,
     parse_fault,
     parse_input,
+    parse_legal_hold,
     parse_output,
 )
 
@@ -289,6 +291,25 @@ class Client:
         still pending at the timeout, the error names their applications, and the pause ends later.
         """
         self._send_request("POST", "/v1/resume")
+
+    def add_legal_hold(self, app: str, key: str | None = None, *, reason: str) -> None:
+        """Keeps the history of the workload `key`, or of all of `app`, past the audit horizon."""
+        path = _build_path(app, None, "/legal-holds", key=key, reason=reason)
+        self._send_request("POST", path, headers=_build_key_header())
+
+    def remove_legal_hold(self, app: str, key: str | None = None, *, reason: str) -> None:
+        """Removes a hold. After several holds on one `key`, `reason` must be that of one."""
+        path = _build_path(app, None, "/legal-holds", key=key, reason=reason)
+        self._send_request("DELETE", path, headers=_build_key_header())
+
+    def list_legal_holds(self) -> list[LegalHold]:
+        """Returns the holds whose workloads the token may audit, oldest first."""
+        holds = json.loads(self._send_request("GET", "/v1/legal-holds"))["holds"]
+        return [parse_legal_hold(hold) for hold in holds]
+
+    def confirm_legal_holds(self) -> None:
+        """Lets a restored cluster trim. First add the holds that the restore has lost."""
+        self._send_request("POST", "/v1/legal-holds/confirm")
 
     def get_pause(self, app: str, key: str) -> Pause | None:
         pause = json.loads(self._send_request("GET", _build_path(app, key))).get("pause")

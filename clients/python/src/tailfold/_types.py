@@ -28,6 +28,15 @@ class Receipt(NamedTuple):
     timestamp: datetime
 
 
+class LegalHold(NamedTuple):
+    """A hold on the workload `key`, or on every workload of `app` if `key` is None."""
+
+    app: str
+    key: str | None
+    reason: str
+    added_at: datetime
+
+
 class _InputFields(NamedTuple):
     offset: int
     timestamp: datetime
@@ -196,6 +205,11 @@ def parse_input(line: dict[str, Any]) -> Input:
     if "imported_at" in line:
         record.imported_at = datetime.fromisoformat(line["imported_at"])
     return record
+
+
+def parse_legal_hold(fields: dict[str, Any]) -> LegalHold:
+    added_at = datetime.fromisoformat(fields["added_at"])
+    return LegalHold(fields["app"], fields["key"], fields["reason"], added_at)
 
 
 def parse_output(key: str, line: dict[str, Any]) -> Output:

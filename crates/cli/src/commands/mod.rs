@@ -19,6 +19,7 @@ mod import;
 mod init;
 mod inspect;
 mod inspect_inputs;
+mod legal_hold;
 mod new;
 mod node;
 mod node_overrides;
@@ -112,6 +113,9 @@ pub enum Command {
     Token(token::Command),
     /// Show or change for how long history and idempotency keys are kept
     Retention(retention::Arguments),
+    /// Keep the history of a workload or an application past the audit horizon
+    #[command(subcommand)]
+    LegalHold(legal_hold::Command),
     /// Show, verify and wait for the continuous backup
     #[command(subcommand)]
     Backup(backup::Command),
@@ -183,6 +187,7 @@ impl Command {
             // Administer a cluster.
             Self::Token(command) => block_on(token::run_command(command)),
             Self::Retention(arguments) => block_on(retention::run_command(arguments)),
+            Self::LegalHold(command) => block_on(legal_hold::run_command(command)),
             Self::Backup(command) => block_on(backup::run_command(command)),
             Self::AdminLog(arguments) => block_on(admin_log::run_command(arguments)),
             Self::Node(arguments) => block_on(node::run_command(arguments)),

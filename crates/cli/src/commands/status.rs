@@ -227,6 +227,7 @@ fn format_workload(report: &WorkloadReport) -> String {
     });
     format_problems(&report.problems, &summary)
         + &warnings
+        + &format_retention(report)
         + &format_fields([
             (
                 "Inputs",
@@ -250,6 +251,14 @@ fn format_workload(report: &WorkloadReport) -> String {
                 ),
             ),
         ])
+}
+
+fn format_retention(report: &WorkloadReport) -> String {
+    let hold = report
+        .held_from
+        .iter()
+        .map(|time| ("Legal hold", format!("keeps the history from {time}")));
+    hold.map(|field| format_fields([field])).collect()
 }
 
 pub fn format_problems(problems: &[Problem], summary_without_problems: &str) -> String {

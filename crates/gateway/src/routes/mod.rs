@@ -10,6 +10,7 @@ mod console;
 mod direct;
 mod health;
 mod import;
+mod legal_holds;
 mod observation;
 mod openapi;
 mod query;
@@ -68,6 +69,9 @@ pub(crate) fn create_router(gateway: Arc<Gateway>) -> Router {
         .routes(routes!(administration::list_tokens, administration::create_token))
         .routes(routes!(administration::update_token, administration::revoke_token))
         .routes(routes!(administration::get_retention, administration::change_retention))
+        .routes(routes!(legal_holds::add_legal_hold, legal_holds::remove_legal_hold))
+        .routes(routes!(legal_holds::list_legal_holds))
+        .routes(routes!(legal_holds::confirm_legal_holds))
         .routes(routes!(administration::read_admin_log))
         .routes(routes!(health::get_status))
         .routes(routes!(health::get_load))

@@ -43,7 +43,13 @@ impl ReplayedState for ShardState {
         self.apply_entry(data, store, &mut ())
     }
 
-    fn adopt_cluster(&mut self, map: &Arc<ClusterMap>, _: Timestamp, _: &mut GroupStore) -> u32 {
+    fn adopt_cluster(
+        &mut self,
+        map: &Arc<ClusterMap>,
+        _: Timestamp,
+        store: &mut GroupStore,
+    ) -> u32 {
+        self.wait_for_hold_confirmation(map, store);
         Self::adopt_cluster(self, map)
     }
 }

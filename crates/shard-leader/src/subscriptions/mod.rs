@@ -302,7 +302,8 @@ impl Subscriptions {
                 let Subscription { next_sequence, read_limit, read_guard, .. } =
                     &self.by_requester[&requester];
                 let query = Query::OutputsBySequence { from: *next_sequence, limit: *read_limit };
-                self.reader.start_query(context, store, query, (tenant, read_guard), requester);
+                let plan = store.plan_read(query);
+                self.reader.start_query(context, plan, (tenant, read_guard), requester);
             }
         }
         let Some((tenant, requester, result)) = self.reader.take_result() else { return deadline };

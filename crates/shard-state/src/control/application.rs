@@ -100,6 +100,7 @@ impl ShardState {
             paused_workload_count: incidents.count_paused(app),
             unmigrated_workload_count: incidents.count_unmigrated(app, stable.id),
             import: self.describe_import(app),
+            holds_changed_at: Some(self.holds.changed_at),
             has_old_rules: stable.limits.adopt_rules(self.active_version) != stable.limits,
             ..self.find_control(app).map(|control| control.status.clone()).unwrap_or_default()
         }

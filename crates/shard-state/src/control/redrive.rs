@@ -65,7 +65,7 @@ impl ShardState {
                  {processed} processed inputs"
             )));
         }
-        let (time, horizon_start) = (self.time, self.horizon_start);
+        let (time, horizon_start) = (self.time, self.get_history_start(*app, key));
         let is_v4 = self.active_version >= FormatVersion::V4;
         let faults = self.workloads[index].get_faults();
         let is_open = |input: &&InputRecord<'_>| {

@@ -177,13 +177,12 @@ fn skip_missing<T>(result: io::Result<T>) -> io::Result<Option<T>> {
     }
 }
 
-/// Uploads `manifest.segments[index]` unless the archive holds it, and returns its replacement.
+/// Uploads `segment`, which `manifest` has, unless the archive holds it. Returns its replacement.
 pub(crate) fn archive_segment(
     archive: &dyn Archive,
     manifest: &Manifest,
-    index: usize,
+    segment: &Segment,
 ) -> Result<Segment, StorageError> {
-    let segment = &manifest.segments[index];
     let (file, name) = (&segment.file, segment.get_object_name());
     let verifier = ObjectVerifier::new(archive, segment);
     let store_object = || {
@@ -209,7 +208,7 @@ pub(crate) fn archive_segment(
     storage.verify_archive_of(manifest)?;
 
     let mut reader = SegmentReader::new(segment, Access::Bulk);
-    let handles = list_local_blocks(&mut reader, manifest, index)?;
+    let handles = list_local_blocks(&mut reader, manifest)?;
     let (stub, stub_map) =
         FileWriter::write_file(file.get_directory(), FileKind::Stub, |writer| {
             let mut map = StubMap::new();
@@ -224,19 +223,21 @@ pub(crate) fn archive_segment(
     Ok(Segment { file: stub, stage: Stage::Archived(object), ..segment.clone() })
 }
 
-/// Returns the blocks that the stub of `manifest.segments[index]` keeps, in file order.
+/// Returns the blocks that the stub of the reader's segment keeps, in file order. No takeover reads a
+/// held segment.
 fn list_local_blocks(
     reader: &mut SegmentReader<'_>,
     manifest: &Manifest,
-    index: usize,
 ) -> Result<Vec<BlockHandle>, StorageError> {
-    let previous_tails = read_all_tails(&manifest.segments[..index])?;
-    let tails = read_all_tails(&manifest.segments[..=index])?;
+    let (segments, file_id) = (&manifest.segments, reader.segment.file.id);
+    let index = segments.iter().position(|segment| segment.file.id == file_id);
+    let previous_tails = read_all_tails(&segments[..index.unwrap_or(0)])?;
+    let tails = read_all_tails(&segments[..index.map_or(0, |index| index + 1)])?;
     let selection = select_latest_snapshots(manifest, &previous_tails, &tails)?;
     let root = reader.read_root()?;
     let mut handles = Vec::new();
     for table in &root.tables {
-        if table.stream != Stream::Outputs {
+        if table.stream != Stream::Outputs && index.is_some() {
             let entries = reader.read_block_index(table)?;
             let needed = entries.iter().filter(|entry| {
                 selection.is_block_needed(table.stream, entry, &previous_tails, &tails)

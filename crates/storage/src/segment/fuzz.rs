@@ -63,8 +63,15 @@ fn write_and_read_segment(
         sealed_at: Timestamp(1),
         history_bytes: 1,
     };
-    let segment =
-        Segment { file, root, raw_bytes: 1, extent, stage: Stage::Final, changed_tails: None };
+    let segment = Segment {
+        file,
+        root,
+        raw_bytes: 1,
+        extent,
+        stage: Stage::Final,
+        changed_tails: None,
+        held: None,
+    };
     let manifest =
         Manifest { version: FormatVersion::LATEST, segments: vec![segment], ..Manifest::default() };
     let mut bytes = [&manifest.encode()[..12], &edit_part(encode_value(&manifest))].concat();

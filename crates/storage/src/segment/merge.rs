@@ -84,7 +84,7 @@ fn group_tables(cursors: Vec<TableCursor<'_>>, max_bytes: u64) -> Vec<Vec<TableC
 }
 
 /// Writes the remaining blocks of a table consecutively, and its index.
-fn write_table(
+pub(super) fn write_table(
     writer: &mut SegmentWriter<'_>,
     mut merger: TableMerger<'_>,
 ) -> Result<(), StorageError> {
@@ -103,7 +103,7 @@ pub(crate) fn trim_segments(
 }
 
 /// Returns the selection for the keyed streams, and that for the outputs.
-fn select_kept_records(
+pub(super) fn select_kept_records(
     segments: &[Segment],
     faults: &OpenFaults,
 ) -> Result<(Selection, Selection), StorageError> {
@@ -142,7 +142,7 @@ fn write_base(
     history: &[Segment],
     start: usize,
     faults: &OpenFaults,
-    (selection, output_selection): &(Selection, Selection),
+    selections: &(Selection, Selection),
 ) -> Result<Segment, StorageError> {
     let last = history.last().expect("a trim has at least one segment");
     let first_index = history[start].extent.first_index;
@@ -157,30 +157,38 @@ fn write_base(
             SegmentTails::All(&all_tails)
         };
     SegmentWriter::write_segment(last.file.get_directory(), extent, Stage::Base, tails, |writer| {
-        for stream in KEYED_STREAMS {
-            let (mut cursors, mut previous_tails) =
-                (Vec::new(), read_all_tails(&history[..start])?);
-            for (index, segment) in history.iter().enumerate().skip(start) {
-                let tails = read_all_tails(&history[..=index])?;
-                for mut cursor in open_cursors(std::slice::from_ref(segment), stream)? {
-                    let is_needed = |entry: &_| {
-                        selection.is_block_needed(stream, entry, &previous_tails, &tails)
-                    };
-                    cursor.blocks.entries.retain(is_needed);
-                    cursors.push(cursor);
-                }
-                previous_tails = tails;
-            }
-            write_table(writer, TableMerger::new(writer.start_table(stream), cursors, selection))?;
-        }
-        let mut cursors = Vec::new();
-        for segment in history[start..].chunks(1).take_while(|_| !faults.is_empty()) {
-            for mut cursor in open_cursors(segment, Stream::Outputs)? {
-                cursor.blocks.entries.retain(|entry| faults.intersects_block(entry));
-                cursors.extend((!cursor.blocks.entries.is_empty()).then_some(cursor));
-            }
-        }
-        let builder = writer.start_table(Stream::Outputs);
-        write_table(writer, TableMerger::new(builder, cursors, output_selection))
+        write_base_tables(writer, history, start, faults, selections)
     })
+}
+
+pub(super) fn write_base_tables(
+    writer: &mut SegmentWriter<'_>,
+    history: &[Segment],
+    start: usize,
+    faults: &OpenFaults,
+    (selection, output_selection): &(Selection, Selection),
+) -> Result<(), StorageError> {
+    for stream in KEYED_STREAMS {
+        let (mut cursors, mut previous_tails) = (Vec::new(), read_all_tails(&history[..start])?);
+        for (index, segment) in history.iter().enumerate().skip(start) {
+            let tails = read_all_tails(&history[..=index])?;
+            for mut cursor in open_cursors(std::slice::from_ref(segment), stream)? {
+                let is_needed =
+                    |entry: &_| selection.is_block_needed(stream, entry, &previous_tails, &tails);
+                cursor.blocks.entries.retain(is_needed);
+                cursors.push(cursor);
+            }
+            previous_tails = tails;
+        }
+        write_table(writer, TableMerger::new(writer.start_table(stream), cursors, selection))?;
+    }
+    let mut cursors = Vec::new();
+    for segment in history[start..].chunks(1).take_while(|_| !faults.is_empty()) {
+        for mut cursor in open_cursors(segment, Stream::Outputs)? {
+            cursor.blocks.entries.retain(|entry| faults.intersects_block(entry));
+            cursors.extend((!cursor.blocks.entries.is_empty()).then_some(cursor));
+        }
+    }
+    let builder = writer.start_table(Stream::Outputs);
+    write_table(writer, TableMerger::new(builder, cursors, output_selection))
 }

@@ -12,6 +12,7 @@
 mod block_runs;
 mod block_stream;
 mod clustered_layout;
+mod held;
 mod indexed_block;
 mod merge;
 mod open_faults;
@@ -25,13 +26,14 @@ mod table_builder;
 mod table_merger;
 mod tails;
 mod thinning;
+mod trim_rules;
 mod workload_blocks;
 mod writer;
 
 use std::sync::Arc;
 
+pub(crate) use held::{HeldScope, copy_held_records, remove_released_workloads};
 pub(crate) use merge::{compact_base, merge_segments, trim_segments};
-pub use open_faults::FaultDecoder;
 pub(crate) use open_faults::OpenFaults;
 pub(crate) use query_ranges::QueryRanges;
 pub(crate) use range_cache::RangeCache;
@@ -43,11 +45,14 @@ use tailfold_protocol::{LogIndex, Timestamp};
 pub(crate) use tails::{
     SegmentTails, apply_tail_changes, list_tail_blocks, read_all_tails, read_tails,
 };
+pub(crate) use trim_rules::TrimRules;
+pub use trim_rules::{RetentionDecoder, WorkloadRetention};
 pub(crate) use workload_blocks::Scan;
 pub(crate) use writer::{SegmentWriter, write_memtable};
 
 use crate::{
     file::{BlockHandle, StoredFile},
+    manifest::ExpiredObject,
     record::{RecordId, Stream},
 };
 
@@ -63,6 +68,8 @@ pub(crate) struct Segment {
     /// The index of the tail pages, if they list only the workloads that changed.
     #[serde(default, with = "tailfold_protocol::version::since_v2")]
     pub changed_tails: Option<BlockHandle>,
+    #[serde(default, with = "tailfold_protocol::version::since_v5")]
+    pub held: Option<HeldScope>,
 }
 
 /// The part of the shard's history that a segment covers.
@@ -128,14 +135,21 @@ impl Segment {
 
     /// Returns whether the segment precedes a restore, so that only the source may have its object.
     pub fn is_inherited(&self) -> bool {
-        Some(self.extent.sealed_at) <= self.file.get_directory().storage.get_restore_time()
+        let restore_time = self.file.get_directory().storage.get_restore_time();
+        self.held.map_or(Some(self.extent.sealed_at) <= restore_time, |scope| scope.is_inherited)
+    }
+
+    pub fn expire_object(&self, delete_at: Timestamp) -> ExpiredObject {
+        ExpiredObject { name: self.get_object_name(), delete_at }
     }
 
     /// Returns the segment's name in the archive, which is equal on all replicas.
     pub fn get_object_name(&self) -> String {
         let group = self.file.get_directory().group;
         let (first, last) = (self.extent.first_index.0, self.extent.last_index.0);
-        format!("shard-{group}/{first:016}-{last:016}-{:032x}.segment", self.get_hash())
+        // A held segment can equal the trimmed one, whose object is deleted.
+        let kind = if self.held.is_some() { "held-" } else { "" };
+        format!("shard-{group}/{kind}{first:016}-{last:016}-{:032x}.segment", self.get_hash())
     }
 }
 

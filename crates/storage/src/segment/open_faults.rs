@@ -9,29 +9,15 @@ use crate::{
     StorageError,
     record::{Record, RecordId, Stream},
     record_sources::decode_output,
-    workloads::WorkloadRun,
 };
-
-/// Returns the ranges of a workload's open faults, given its stored state.
-pub type FaultDecoder = fn(&[u8]) -> Result<Vec<FaultRange>, DecodeError>;
 
 /// The ranges of open faults, by workload index.
 #[derive(Default)]
 pub(crate) struct OpenFaults(BTreeMap<u32, Vec<FaultRange>>);
 
 impl OpenFaults {
-    /// `runs` must be from a checkpoint at or after the end of the segments to trim. A fault is
-    /// recorded with its rejection and never reopens, so they have every fault that is still open.
-    pub fn read_all(runs: &[WorkloadRun], decode: FaultDecoder) -> Result<Self, StorageError> {
-        let mut faults = BTreeMap::new();
-        WorkloadRun::scan_runs(runs, |row| {
-            if row.workload < crate::FIRST_AUXILIARY_ROW && !row.state.is_empty() {
-                let ranges = decode(row.state).map_err(StorageError::Malformed)?;
-                faults.extend((!ranges.is_empty()).then_some((row.workload, ranges)));
-            }
-            Ok(())
-        })?;
-        Ok(Self(faults))
+    pub(super) fn add_ranges(&mut self, workload: u32, ranges: Vec<FaultRange>) {
+        self.0.extend((!ranges.is_empty()).then_some((workload, ranges)));
     }
 
     /// Returns false only if the block of outputs has none in a range.

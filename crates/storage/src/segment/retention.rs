@@ -152,6 +152,15 @@ impl Selection {
         Self(sets.into_iter().collect(), KeySet::default())
     }
 
+    /// Keeps nothing of other workloads than `workloads`.
+    pub(super) fn restrict_to(mut self, workloads: &[u32]) -> Self {
+        let take_sets = |workload: &u32| {
+            let sets = self.0.remove(workload);
+            (*workload, sets.unwrap_or_else(|| std::array::from_fn(|_| self.1.clone())))
+        };
+        Self(workloads.iter().map(take_sets).collect(), KeySet::new([], u64::MAX))
+    }
+
     pub(super) fn get_keys(&self, workload: u32, stream: Stream) -> &KeySet {
         self.0.get(&workload).map_or(&self.1, |sets| &sets[stream as usize])
     }

@@ -38,7 +38,7 @@ impl SegmentWriter<'_> {
                 let raw_bytes = root.tables.iter().map(|table| table.raw_bytes).sum();
                 Ok((file.write_value(&root)?, raw_bytes, changed_tails))
             })?;
-        Ok(Segment { file, root, raw_bytes, extent, stage, changed_tails })
+        Ok(Segment { file, root, raw_bytes, extent, stage, changed_tails, held: None })
     }
 
     pub(super) fn start_table(&self, stream: Stream) -> TableBuilder {

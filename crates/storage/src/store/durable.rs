@@ -39,7 +39,8 @@ pub struct SegmentObject {
     pub is_archived: bool,
     /// Whether it precedes a restore, so that only the source may have the object.
     pub is_inherited: bool,
-    /// Whether it precedes the audit horizon, so that another replica can have trimmed it.
+    /// Whether it precedes the audit horizon or the end of a hold, so that another replica can have
+    /// dropped it.
     pub is_expired: bool,
 }
 
@@ -91,7 +92,7 @@ impl DurableCheckpoint {
 
     /// Oldest first.
     pub fn list_segment_objects(&self) -> impl Iterator<Item = SegmentObject> {
-        self.manifest.segments.iter().filter_map(|segment: &Segment| {
+        self.manifest.list_segments().filter_map(|segment: &Segment| {
             let size_bytes = match segment.stage {
                 Stage::Archived(object) => object.size_bytes,
                 Stage::Final => segment.file.size_bytes,
@@ -103,8 +104,13 @@ impl DurableCheckpoint {
                 hash: segment.get_hash(),
                 is_archived: segment.is_archived(),
                 is_inherited: segment.is_inherited(),
-                is_expired: segment.extent.sealed_at < self.manifest.times.horizon_start
-                    && self.manifest.times.are_outputs_expired(segment),
+                is_expired: match segment.held {
+                    Some(_) => segment.precedes_release(self.manifest.holds.released_at),
+                    None => {
+                        segment.extent.sealed_at < self.manifest.times.horizon_start
+                            && self.manifest.times.are_outputs_expired(segment)
+                    }
+                },
             })
         })
     }

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use tailfold_protocol::{LogIndex, version::FormatVersion};
+use tailfold_protocol::{LogIndex, legal_hold::HoldStarts, version::FormatVersion};
 
 use super::policy::select_flushed_stage;
 use crate::{
@@ -22,6 +22,7 @@ pub(super) struct SealedMemtable {
     pub first_index: LogIndex,
     pub checkpoint: Checkpoint,
     pub times: Times,
+    pub holds: Arc<HoldStarts>,
     pub version: FormatVersion,
     /// Whether its workload run replaces all earlier ones.
     pub has_all_rows: bool,
@@ -112,6 +113,7 @@ impl SealedMemtable {
         assert_eq!(first_sequence, manifest.get_output_tail(), "output sequences are dense");
         manifest.checkpoint = Some(self.checkpoint.clone());
         manifest.times = self.times;
+        manifest.holds = self.holds.clone();
         manifest.version = self.version;
         manifest.tails = Arc::new(files.all_tails);
         if self.has_all_rows {

@@ -32,6 +32,8 @@ pub(super) enum Task {
     MergeWorkloads,
     Trim,
     Archive,
+    ArchiveHeld,
+    ReleaseHeld,
     DeleteObjects,
     FetchFiles,
     Scrub,
@@ -197,12 +199,14 @@ impl GroupStore {
             (Task::FetchFiles, Self::start_file_fetch),
             (Task::Scrub, Self::start_scrub),
         ];
-        let rewriting_tasks: [(Task, StartJob); 6] = [
+        let rewriting_tasks: [(Task, StartJob); _] = [
             (Task::MergeSegments, Self::start_segment_merge),
             (Task::MaintainKeys, Self::start_key_maintenance),
             (Task::MergeWorkloads, Self::start_workload_merge),
             (Task::Trim, Self::start_trim),
             (Task::Archive, Self::start_archival),
+            (Task::ArchiveHeld, Self::start_held_archival),
+            (Task::ReleaseHeld, Self::start_held_release),
             (Task::DeleteObjects, Self::start_object_deletion),
         ];
         // A repair needs file boundaries at a peer's checkpoint, which a merge would remove.

@@ -128,7 +128,7 @@ impl GroupStore {
                     store.scheduler.delay_task(Task::Archive, retry_delay)
                 }));
             }
-            let archived = archive_segment(&*archive, &manifest, index)?;
+            let archived = archive_segment(&*archive, &manifest, segment)?;
             Ok(Box::new(move |store| {
                 // A stub holds the latest snapshots as of `manifest`, so it fits no earlier one.
                 if store.manifest.get_index() >= manifest.get_index() {

@@ -15,6 +15,7 @@
 
 mod durable;
 mod flush;
+mod holds;
 mod jobs;
 mod key_search;
 mod maintenance;
@@ -38,6 +39,7 @@ use tailfold_protocol::{
     ChunkOffset, Digest, LogIndex, OutputSequence, Timestamp, WorkloadIndex,
     codec::{encode_into, encode_stored},
     delta::Delta,
+    legal_hold::HoldStarts,
     records::{InputRecord, OutputBody, OutputRecord},
     step::SnapshotRecord,
     version::FormatVersion,
@@ -47,7 +49,7 @@ use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use self::{flush::SealedMemtable, jobs::Scheduler, scrub::Scrubber, trim::BaseCompaction};
 use crate::{
-    Checkpoint, FaultDecoder,
+    Checkpoint, RetentionDecoder,
     file::Directory,
     manifest::{Manifest, Times},
     memtable::Memtable,
@@ -93,7 +95,8 @@ pub struct GroupStore {
     base_compaction: BaseCompaction,
     /// Whether this replica verifies, and if necessary uploads, a segment that is due for the archive.
     is_uploader: bool,
-    fault_decoder: Option<FaultDecoder>,
+    retention_decoder: Option<RetentionDecoder>,
+    holds: Arc<HoldStarts>,
 }
 
 impl GroupStore {
@@ -243,10 +246,15 @@ impl GroupStore {
         }
     }
 
-    /// From format version 4, trims keep the rejections in the ranges that `decoder` finds, with their
-    /// inputs. Call before the first poll.
-    pub fn set_fault_decoder(&mut self, decoder: FaultDecoder) {
-        self.fault_decoder = Some(decoder);
+    /// From format version 4, trims keep what `decoder` finds. Call before the first poll.
+    pub fn set_retention_decoder(&mut self, decoder: RetentionDecoder) {
+        self.retention_decoder = Some(decoder);
+    }
+
+    /// Returns the shard time up to which this replica has trimmed.
+    pub fn find_trimmed_time(&self) -> Option<Timestamp> {
+        let segments = &self.manifest.segments;
+        segments[..count_bases(segments)].last().map(|base| base.extent.sealed_at)
     }
 
     /// Returns the oldest retained output sequence.
@@ -290,8 +298,16 @@ impl GroupStore {
         let memtable = std::mem::replace(&mut self.active, successor);
         let (first_index, times, version) = (sealed_index + 1, self.times, self.version);
         let has_all_rows = std::mem::take(&mut self.is_rewriting_workloads);
-        let sealed =
-            SealedMemtable { memtable, first_index, checkpoint, times, version, has_all_rows };
+        let holds = self.holds.clone();
+        let sealed = SealedMemtable {
+            memtable,
+            first_index,
+            checkpoint,
+            times,
+            holds,
+            version,
+            has_all_rows,
+        };
         self.sealed.push_back(Arc::new(sealed));
         self.update_seal_threshold();
         self.scheduler.request_scheduling();

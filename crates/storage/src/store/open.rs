@@ -121,6 +121,7 @@ impl GroupStore {
             is_rewriting_workloads: false,
             sealed: Default::default(),
             times: manifest.times,
+            holds: manifest.holds.clone(),
             next_scheduling_time: Timestamp::default(),
             durable_manifest: manifest.clone(),
             manifest,
@@ -130,7 +131,7 @@ impl GroupStore {
             scrubber: Scrubber::default(),
             base_compaction: Default::default(),
             is_uploader: true,
-            fault_decoder: None,
+            retention_decoder: None,
         };
         store.update_seal_threshold();
         store.update_corruption();

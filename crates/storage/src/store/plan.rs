@@ -3,7 +3,7 @@
 use std::sync::{Arc, Weak};
 
 use tailfold_protocol::{
-    InputOffset, OutputOffset, WorkloadIndex,
+    InputOffset, OutputOffset, Timestamp, WorkloadIndex,
     machine::{Executor, JobClass},
 };
 
@@ -57,6 +57,7 @@ struct DeferredRead {
     /// For one input it is the result if only the timers before that input have sealed outputs.
     suffix: Option<ReadResult>,
     guard: Option<Weak<ReadGuard>>,
+    hold_start: Option<Timestamp>,
 }
 
 impl GroupStore {
@@ -94,6 +95,7 @@ impl GroupStore {
             sealed: self.sealed.iter().cloned().collect(),
             suffix: self.copy_suffix(query),
             guard: None,
+            hold_start: None,
         }))
     }
 
@@ -190,6 +192,14 @@ impl ReadPlan {
         self
     }
 
+    /// Makes the read include what trims have kept for the hold of its workload, which has `hold_start`.
+    pub fn with_hold_start(mut self, hold_start: Option<Timestamp>) -> Self {
+        if let Plan::Deferred(read) = &mut self.0 {
+            read.hold_start = hold_start;
+        }
+        self
+    }
+
     pub fn is_in_memory(&self) -> bool {
         matches!(self.0, Plan::Complete(_))
     }
@@ -252,8 +262,9 @@ impl DeferredRead {
             return Ok(ReadResult::Bytes(Some(content.into())));
         }
         let memtables: Vec<_> = self.sealed.iter().map(|sealed| &sealed.memtable).collect();
+        let held_history = self.hold_start.and_then(|start| self.manifest.find_held_history(start));
         let history = RecordSources {
-            segments: &self.manifest.segments,
+            segments: held_history.as_ref().unwrap_or(&self.manifest.segments),
             memtables: &memtables,
             flushed_tails: self.flushed_tails,
             access,

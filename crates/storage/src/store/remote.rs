@@ -41,8 +41,9 @@ impl GroupStore {
         let mut manifest = Manifest::decode(manifest, Path::new("the backup's checkpoint"))?;
         manifest.remote_files = Some(Arc::new(object_names));
         manifest.expired_objects.clear();
-        for segment in manifest.segments.iter_mut().filter(|_| storage.archive.is_none()) {
-            if let Stage::Archived(object) = segment.stage {
+        for segment in manifest.held_segments.iter_mut().chain(&mut manifest.segments) {
+            segment.held.iter_mut().for_each(|scope| scope.is_inherited = true);
+            if let (Stage::Archived(object), None) = (segment.stage, &storage.archive) {
                 let content = (object.size_bytes, object.hash);
                 segment.file = StoredFile::new(segment.file.id, FileKind::Segment, content).into();
                 segment.stage = Stage::Final;
@@ -154,7 +155,7 @@ impl GroupStore {
 /// appends read most.
 fn list_remote_files(manifest: &Manifest) -> Vec<Arc<StoredFile>> {
     let segments =
-        manifest.segments.iter().map(|segment| (segment.extent.last_index, &segment.file));
+        manifest.list_segments().map(|segment| (segment.extent.last_index, &segment.file));
     let key_runs = manifest.key_runs.iter().map(|run| (run.extent.last_index, &run.file));
     let blobs = manifest.blobs.iter().map(|blob| (LogIndex(u64::MAX), &blob.file));
     let mut files: Vec<_> = (segments.chain(key_runs).chain(blobs))

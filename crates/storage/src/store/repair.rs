@@ -11,6 +11,7 @@ use super::{CheckpointImport, GroupStore};
 use crate::{
     file::StoredFile,
     keys::KeyRun,
+    manifest::Manifest,
     segment::{Segment, Stage},
     workloads::WorkloadRun,
 };
@@ -67,7 +68,7 @@ impl GroupStore {
         let manifest = &self.manifest;
         let has_damaged_blob = manifest.blobs.iter().any(|blob| blob.file.get_damage().is_some());
         let indexes = [
-            find_damage_end(&manifest.segments),
+            find_history_damage_end(manifest),
             find_damage_end(&manifest.key_runs),
             find_damage_end(&manifest.workload_runs),
             has_damaged_blob.then_some(LogIndex(0)),
@@ -85,17 +86,13 @@ impl GroupStore {
             return false;
         }
         // The files are replaced even then, so that the next trim finds an object that has returned.
-        let has_missing_object = self.manifest.segments.iter().any(|local| {
+        let has_missing_object = self.manifest.list_segments().any(|local| {
             local.file.is_object_missing()
-                && (peer.segments.iter())
+                && (peer.list_segments())
                     .any(|segment| segment.is_archived() && segment.get_hash() == local.get_hash())
         });
         let mut manifest = Arc::unwrap_or_clone(self.manifest.clone());
-        let mut is_changed = replace_prefix(&mut manifest.segments, &peer.segments, index);
-        if is_changed {
-            // The peer's segments can reference objects that this replica had trimmed.
-            manifest.expired_objects.clone_from(&peer.expired_objects);
-        }
+        let mut is_changed = replace_history(&mut manifest, &peer);
         is_changed |= replace_prefix(&mut manifest.key_runs, &peer.key_runs, index);
         is_changed |= replace_prefix(&mut manifest.workload_runs, &peer.workload_runs, index);
         for blob in manifest.blobs.iter_mut().filter(|blob| blob.file.get_damage().is_some()) {
@@ -135,6 +132,28 @@ fn find_damage_end(files: &[impl RangeFile]) -> Option<LogIndex> {
     Some(*damaged.get_indexes().end())
 }
 
+/// The held segments belong to the bases, so their damage counts as that of the first base.
+fn find_history_damage_end(manifest: &Manifest) -> Option<LogIndex> {
+    match find_damage_end(&manifest.held_segments) {
+        Some(_) => manifest.segments.first().map(|base| base.extent.last_index),
+        None => find_damage_end(&manifest.segments),
+    }
+}
+
+/// Like [`replace_prefix`] for the segments. The prefix includes the bases of both, so what the trims of
+/// `peer` have left replaces what those of `local` have.
+pub(super) fn replace_history(local: &mut Manifest, peer: &Manifest) -> bool {
+    let damage_end = find_history_damage_end(local);
+    let is_replaced =
+        replace_through(&mut local.segments, &peer.segments, damage_end, peer.get_index());
+    if is_replaced {
+        local.held_segments.clone_from(&peer.held_segments);
+        // The peer's segments can reference objects that this replica had trimmed.
+        local.expired_objects.clone_from(&peer.expired_objects);
+    }
+    is_replaced
+}
+
 /// Replaces the files of `local` with those of `peer`, up to their last common boundary at or before
 /// `peer_index`. Returns false, and changes nothing, unless that replaces a damaged file.
 pub(super) fn replace_prefix<T: RangeFile + Clone>(
@@ -142,7 +161,16 @@ pub(super) fn replace_prefix<T: RangeFile + Clone>(
     peer: &[T],
     peer_index: LogIndex,
 ) -> bool {
-    let Some(damage_end) = find_damage_end(local) else { return false };
+    replace_through(local, peer, find_damage_end(local), peer_index)
+}
+
+fn replace_through<T: RangeFile + Clone>(
+    local: &mut Vec<T>,
+    peer: &[T],
+    damage_end: Option<LogIndex>,
+    peer_index: LogIndex,
+) -> bool {
+    let Some(damage_end) = damage_end else { return false };
     let list_ranges = || local.iter().chain(peer).map(T::get_indexes);
     let count_files =
         |files: &[T], end| files.partition_point(|file| *file.get_indexes().end() <= end);

@@ -17,7 +17,10 @@ use bytes::Bytes;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 
-use super::{GroupStore, repair::replace_prefix};
+use super::{
+    GroupStore,
+    repair::{replace_history, replace_prefix},
+};
 use crate::{
     Checkpoint, ImportStep, StorageError, WorkloadVisitor,
     download::{Download, PEER_PATH, create_piece_error},
@@ -160,8 +163,9 @@ impl CheckpointImport {
     /// be deleted already, and the base cannot be rebuilt without them.
     fn keep_local_base(&mut self, local: &Manifest) -> Option<()> {
         let bases = &local.segments[..count_bases(&local.segments)];
+        let is_intact = |segment: &Segment| segment.file.get_damage().is_none();
         let base =
-            bases.last().filter(|_| bases.iter().all(|base| base.file.get_damage().is_none()))?;
+            bases.last().filter(|_| bases.iter().chain(&local.held_segments).all(is_intact))?;
         let get_end = |Segment { extent, .. }: &Segment| {
             (extent.last_index, extent.sealed_at, extent.history_bytes)
         };
@@ -169,6 +173,7 @@ impl CheckpointImport {
         let last = segments.iter().position(|segment| get_end(segment) == get_end(base))?;
         segments[..=last].iter().any(Segment::is_archived).then_some(())?;
         segments.splice(..=last, bases.iter().cloned());
+        self.manifest.held_segments.clone_from(&local.held_segments);
         self.manifest.expired_objects.clone_from(&local.expired_objects);
         Some(())
     }
@@ -220,7 +225,7 @@ impl GroupStore {
         self.sealed.clear();
         self.active =
             Memtable::new(&self.directory.storage.memtable_pools, installed.get_output_tail());
-        self.times = installed.times;
+        (self.times, self.holds) = (installed.times, installed.holds.clone());
         self.edit_manifest(|manifest| *manifest = installed);
         self.update_seal_threshold();
         self.scheduler.wake_lane();
@@ -232,15 +237,13 @@ impl GroupStore {
 /// other segments while damage remains.
 fn keep_intact_files(installed: &mut Manifest, local: &Manifest) {
     if local.list_files().all(|file| file.get_damage().is_none()) {
-        if replace_prefix(&mut installed.segments, &local.segments, local.get_index()) {
-            installed.expired_objects.clone_from(&local.expired_objects);
-        }
+        replace_history(installed, local);
         replace_prefix(&mut installed.key_runs, &local.key_runs, local.get_index());
     }
     let damaged = installed.list_files().filter(|file| file.get_damage().is_some());
     let file_hashes = damaged.map(|file| file.hash).collect();
     let file_ids: BTreeSet<_> = installed.list_files().map(|file| file.id).collect();
-    let segments = local.received_damage.replaced_segments.iter().chain(&local.segments);
+    let segments = local.received_damage.replaced_segments.iter().chain(local.list_segments());
     let replaced_segments =
         segments.filter(|segment| !file_ids.contains(&segment.file.id)).cloned().collect();
     installed.received_damage = ReceivedDamage { file_hashes, replaced_segments };

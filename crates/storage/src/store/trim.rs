@@ -7,7 +7,7 @@
 
 use std::{collections::VecDeque, io::ErrorKind};
 
-use tailfold_protocol::{machine::JobClass, version::FormatVersion};
+use tailfold_protocol::{legal_hold::HoldStarts, machine::JobClass, version::FormatVersion};
 
 use super::{
     GroupStore,
@@ -16,8 +16,10 @@ use super::{
 };
 use crate::{
     StorageError,
-    manifest::ExpiredObject,
-    segment::{OpenFaults, Segment, Stage, compact_base, count_bases, trim_segments},
+    manifest::{ExpiredObject, Manifest},
+    segment::{
+        Segment, Stage, TrimRules, compact_base, copy_held_records, count_bases, trim_segments,
+    },
 };
 
 #[derive(Default)]
@@ -28,6 +30,19 @@ pub(super) struct BaseCompaction {
     is_join_postponed: bool,
     /// Whether the last trim lacked space, and its inputs could not become bases.
     pub should_archive_expired: bool,
+}
+
+/// What a trim adds to the manifest apart from its base.
+struct TrimResults {
+    held_segments: Vec<Segment>,
+    expired_objects: Vec<ExpiredObject>,
+}
+
+impl TrimResults {
+    fn add_to(self, manifest: &mut Manifest) {
+        manifest.held_segments.extend(self.held_segments);
+        manifest.expired_objects.extend(self.expired_objects);
+    }
 }
 
 fn is_disk_full(error: &StorageError) -> bool {
@@ -49,18 +64,14 @@ impl GroupStore {
         let base_count = count_bases(segments);
         let should_join =
             base_count > 1 && compaction.queue.is_empty() && !compaction.is_join_postponed;
-        let Some(inputs) = policy::select_trim(segments, &self.times, can_defer)
+        let Some(mut inputs) = policy::select_trim(segments, &self.times, can_defer)
             .or(should_join.then(|| &segments[..base_count]))
             .map(<[Segment]>::to_vec)
         else {
             return self.start_base_compaction();
         };
-        // Another replica can have archived a segment that this one holds locally.
-        let expired_objects: Vec<_> = (inputs.iter())
-            .filter(|segment| storage.archive.is_some() && segment.stage != Stage::Base)
-            .map(|segment| ExpiredObject { name: segment.get_object_name(), delete_at })
-            .collect();
-        let read_faults = self.prepare_fault_read();
+        let held_budget_bytes = Some(self.compute_held_budget()).filter(|bytes| *bytes > 0)?;
+        let (read_rules, has_archive) = (self.prepare_rule_read()?, storage.archive.is_some());
         let is_remote = inputs.iter().any(Segment::is_archived)
             || self.manifest.workload_runs.iter().any(|run| run.file.is_remote());
         // Earlier releases read only one base.
@@ -70,27 +81,38 @@ impl GroupStore {
             && self.manifest.version >= FormatVersion::V3
             && !compaction.should_archive_expired;
         let job = move || -> Result<Completion, StorageError> {
-            let result = trim_segments(&inputs, &read_faults()?);
+            let rules = read_rules()?;
+            let mut results = None;
+            let result = copy_held_records(&inputs, &rules, held_budget_bytes).and_then(
+                |(held_segments, input_count)| {
+                    inputs.truncate(input_count);
+                    // Another replica can have archived a segment that this one holds locally.
+                    let expired =
+                        inputs.iter().filter(|input| has_archive && input.stage != Stage::Base);
+                    let expired_objects =
+                        expired.map(|input| input.expire_object(delete_at)).collect();
+                    results = Some(TrimResults { held_segments, expired_objects });
+                    trim_segments(&inputs, &rules.faults)
+                },
+            );
             if result.as_ref().is_err_and(is_disk_full) {
                 inputs[0].file.get_directory().storage.release_space_reserve();
             }
-            match result {
-                Err(error) if can_convert && is_disk_full(&error) => {
-                    Ok(Box::new(move |store| store.convert_to_bases(&inputs, expired_objects)))
+            match (result, results) {
+                (Err(error), Some(results)) if can_convert && is_disk_full(&error) => {
+                    Ok(Box::new(move |store| store.convert_to_bases(&inputs, results)))
                 }
-                Err(error) if can_archive && is_disk_full(&error) => Ok(Box::new(|store| {
+                (Err(error), _) if can_archive && is_disk_full(&error) => Ok(Box::new(|store| {
                     store.base_compaction.should_archive_expired = true;
                     store
                         .scheduler
                         .delay_task(Task::Trim, store.directory.storage.config.retry_delay);
                 })),
-                result => {
-                    let base = result?;
+                (result, results) => {
+                    let (base, results) = (result?, results.expect("they precede the base"));
                     Ok(Box::new(move |store| {
                         store.base_compaction.should_archive_expired = false;
-                        store.replace_segments(&inputs, base, |manifest| {
-                            manifest.expired_objects.extend(expired_objects)
-                        });
+                        store.replace_segments(&inputs, base, |manifest| results.add_to(manifest));
                     }))
                 }
             }
@@ -102,18 +124,24 @@ impl GroupStore {
         Some(())
     }
 
-    /// Returns a function that reads the open faults of the latest checkpoint.
-    fn prepare_fault_read(&self) -> impl FnOnce() -> Result<OpenFaults, StorageError> + use<> {
-        let decoder = self.fault_decoder.filter(|_| self.manifest.version >= FormatVersion::V4);
-        let runs = self.manifest.workload_runs.clone();
-        move || {
-            decoder
-                .map_or(Ok(OpenFaults::default()), |decoder| OpenFaults::read_all(&runs, decoder))
-        }
+    /// Returns a function that reads the open faults of the latest checkpoint, and its workloads' holds.
+    /// Returns `None` if the store has holds and cannot tell whose they are.
+    pub(super) fn prepare_rule_read(
+        &self,
+    ) -> Option<impl FnOnce() -> Result<TrimRules, StorageError> + use<>> {
+        let decoder = self.retention_decoder.filter(|_| self.manifest.version >= FormatVersion::V4);
+        let (runs, holds) = (self.manifest.workload_runs.clone(), self.holds.clone());
+        // An earlier manifest cannot list held segments.
+        let can_hold = decoder.is_some() && self.manifest.version >= FormatVersion::V5;
+        (can_hold || *holds == HoldStarts::default()).then_some(move || {
+            decoder.map_or(Ok(TrimRules::default()), |decoder| {
+                TrimRules::read_all(&runs, decoder, &holds)
+            })
+        })
     }
 
     /// Trims `inputs` in the manifest alone, and queues their compaction.
-    fn convert_to_bases(&mut self, inputs: &[Segment], expired_objects: Vec<ExpiredObject>) {
+    fn convert_to_bases(&mut self, inputs: &[Segment], results: TrimResults) {
         // The partial file is deleted meanwhile.
         self.scheduler.delay_task(Task::Trim, self.directory.storage.config.retry_delay);
         let Some(range) = self.find_segments(inputs) else { return };
@@ -122,7 +150,7 @@ impl GroupStore {
             BaseCompaction { queue, is_join_postponed: true, should_archive_expired: false };
         self.edit_manifest(|manifest| {
             manifest.segments.splice(range, inputs.iter().map(Segment::convert_to_base));
-            manifest.expired_objects.extend(expired_objects);
+            results.add_to(manifest);
         });
     }
 
@@ -135,9 +163,9 @@ impl GroupStore {
         // After a failure, the other bases come first.
         queue.push_back(file_id);
         let (index, bases) = (find_base(file_id)?, bases.to_vec());
-        let read_faults = self.prepare_fault_read();
+        let read_rules = self.prepare_rule_read()?;
         self.scheduler.spawn_job(Task::Trim, JobClass::Maintenance, move || {
-            let compacted = compact_base(&bases, index, &read_faults()?);
+            let compacted = compact_base(&bases, index, &read_rules()?.faults);
             if compacted.as_ref().is_err_and(is_disk_full) {
                 bases[index].file.get_directory().storage.release_space_reserve();
             }

@@ -9,7 +9,7 @@ use tailfold_protocol::{
 use tailfold_storage::{Expiry, Query, ReadResult, StorageError};
 
 use crate::{
-    model::{KEY_LIFETIME, Model, Workload, get_snapshot_offset},
+    model::{KEY_LIFETIME, Model, Workload, find_hold_start, get_snapshot_offset},
     replica::{MAX_THINNED_GAP_INPUTS, Replica},
 };
 
@@ -52,6 +52,14 @@ pub fn check_replica(replica: &Replica, model: &Model) -> CheckResult {
 
 /// Reads each workload's latest snapshot, its chunks and the later deltas and inputs.
 pub fn check_takeover(replica: &Replica, model: &Model) -> CheckResult {
+    // An agent's reads ignore the holds.
+    let holds = replica.holds.take();
+    let result = check_latest_states(replica, model);
+    replica.holds.replace(holds);
+    result
+}
+
+fn check_latest_states(replica: &Replica, model: &Model) -> CheckResult {
     for checker in list_checkers(replica, model) {
         let snapshot = checker.read_snapshot_before(u64::MAX)?;
         assert_eq!(snapshot.as_ref(), checker.expected.snapshots.last());
@@ -76,7 +84,7 @@ fn list_checkers<'a>(
         replica,
         workload: WorkloadIndex(index),
         expected,
-        horizon_start: model.get_horizon_start(),
+        horizon_start: find_hold_start(&model.holds, index).unwrap_or(model.get_horizon_start()),
     })
 }
 

@@ -5,6 +5,7 @@ mod archive_reads;
 mod check;
 mod faults;
 mod full_disk;
+mod holds;
 mod input_outputs;
 mod model;
 mod replica;
@@ -49,9 +50,15 @@ fn run_random_schedule(seed: u64, version: FormatVersion) {
     let mut model = Model::new(seed, if seed.is_multiple_of(5) { 300 } else { 12 }, horizon);
     model.version = version;
     model.activation_index = model.random.random_range(0..2500u64).saturating_sub(500);
+    run_schedule(seed, model, |_| ());
+}
+
+/// `start_round` can append further entries.
+fn run_schedule(seed: u64, mut model: Model, start_round: impl Fn(&mut Model)) {
     let archive = seed.is_multiple_of(2).then(Arc::<MemoryArchive>::default);
     let (mut replica, mut peer) = (Replica::new(archive.clone()), Replica::new(archive));
     for round in 0..30 {
+        start_round(&mut model);
         let entry_count = model.random.random_range(1..120);
         model.append_random_entries(entry_count);
         peer.follow_log(&model);

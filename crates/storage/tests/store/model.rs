@@ -1,13 +1,14 @@
 //! A random log of store operations, and the answers that a store must give after applying it.
 
-use std::{collections::BTreeMap, ops::Range, time::Duration};
+use std::{collections::BTreeMap, ops::Range, sync::Arc, time::Duration};
 
 use bytes::Bytes;
 use rand::{RngExt, SeedableRng, rngs::SmallRng};
 use tailfold_protocol::{
-    ChunkOffset, DeploymentId, Digest, InputOffset, LogIndex, OutputOffset, OutputSequence, Term,
-    Timestamp, WorkloadIndex,
+    AppId, ChunkOffset, DeploymentId, Digest, InputOffset, LogIndex, OutputOffset, OutputSequence,
+    Term, Timestamp, WorkloadIndex,
     delta::Delta,
+    legal_hold::{HistoryStart, HoldStarts},
     records::{InputRecord, OutputBody, OutputRecord},
     step::{Position, SnapshotManifest, SnapshotRecord},
     version::FormatVersion,
@@ -92,6 +93,7 @@ enum Operation {
     Snapshot(usize, usize),
     Key(usize),
     Blob(usize),
+    Holds(Arc<HoldStarts>),
     Seal,
 }
 
@@ -107,6 +109,8 @@ pub struct Model {
     pub sequences: Vec<(usize, u64)>,
     pub keys: Vec<(u128, KeyRecord)>,
     pub blobs: Vec<Bytes>,
+    /// After the last entry. Each workload's key is its index.
+    pub holds: Arc<HoldStarts>,
     entries: Vec<(Timestamp, Vec<Operation>)>,
 }
 
@@ -122,6 +126,7 @@ impl Model {
             sequences: Vec::new(),
             keys: Vec::new(),
             blobs: Vec::new(),
+            holds: Arc::default(),
             entries: Vec::new(),
         }
     }
@@ -138,6 +143,19 @@ impl Model {
     pub fn append_seal(&mut self, duration: Duration) {
         self.time = self.time.saturating_add(duration);
         self.entries.push((self.time, vec![Operation::Seal]));
+    }
+
+    /// Appends an entry that adds a hold on `workload`, or removes the one that it has.
+    pub fn toggle_hold(&mut self, workload: usize) {
+        self.time.0 += 1;
+        let start = HistoryStart { time: self.get_horizon_start(), sequence: OutputSequence(0) };
+        let holds = Arc::make_mut(&mut self.holds);
+        let keys = &mut holds.applications.entry(AppId(0)).or_default().keys;
+        match keys.remove(&workload.to_string()) {
+            Some(_) => holds.released_at = self.time,
+            None => drop(keys.insert(workload.to_string(), start)),
+        }
+        self.entries.push((self.time, vec![Operation::Holds(self.holds.clone())]));
     }
 
     /// Low workload indexes are hot, and high ones are mostly dormant. The inputs of workload 3
@@ -215,6 +233,7 @@ impl Model {
                         self.blobs[index].clone(),
                     );
                 }
+                Operation::Holds(ref holds) => store.set_holds(holds.clone()),
                 Operation::Seal => is_seal_entry = true,
             }
         }
@@ -226,11 +245,11 @@ impl Model {
         }
     }
 
-    /// A workload's state is the offset of its last input since the activation.
+    /// A workload's state is its index and the offset of its last input since the activation.
     fn list_changed_states(&self, index: u64) -> impl Iterator<Item = (u32, Vec<u8>)> {
         self.entries[index as usize - 1].1.iter().filter_map(move |operation| match *operation {
             Operation::Input(workload, offset) if index >= self.activation_index => {
-                Some((workload as u32, offset.to_string().into_bytes()))
+                Some((workload as u32, format!("{workload} {offset}").into_bytes()))
             }
             _ => None,
         })
@@ -307,6 +326,10 @@ impl Model {
         operations.push(Operation::Snapshot(index, workload.snapshots.len()));
         workload.snapshots.push(SnapshotRecord { committed_at: self.time, ..snapshot });
     }
+}
+
+pub fn find_hold_start(holds: &HoldStarts, workload: impl ToString) -> Option<Timestamp> {
+    holds.find_start(AppId(0), Some(&workload.to_string())).map(|start| start.time)
 }
 
 pub fn create_snapshot(offset: u64, chunk_offsets: Vec<ChunkOffset>) -> SnapshotRecord {

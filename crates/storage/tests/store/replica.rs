@@ -1,20 +1,24 @@
 //! A store on an in-memory disk that follows a [`Model`].
 
 use std::{
+    cell::RefCell,
     collections::BTreeMap,
     path::{Path, PathBuf},
     sync::Arc,
     time::Duration,
 };
 
-use tailfold_protocol::{GroupId, MonotonicTime, WorkloadIndex, codec::DecodeError};
+use tailfold_protocol::{
+    GroupId, MonotonicTime, WorkloadIndex, codec::DecodeError, legal_hold::HoldStarts,
+};
 pub use tailfold_storage::MemoryArchive;
 use tailfold_storage::{
     CheckpointExport, CheckpointImport, GroupStore, ImportStep, ManualExecutor, Query, ReadResult,
-    Storage, StorageError, StoreConfig, fs::MemoryFileSystem,
+    Storage, StorageError, StoreConfig, WorkloadRetention,
+    fs::{FileSystem, MemoryFileSystem, WriteMode},
 };
 
-use crate::model::{Model, create_checkpoint};
+use crate::model::{Model, create_checkpoint, find_hold_start};
 
 pub const DIRECTORY: &str = "/shard";
 pub const MAX_THINNED_GAP_INPUTS: u64 = 30;
@@ -47,6 +51,8 @@ pub struct Replica {
     pub loaded_workloads: BTreeMap<u32, Vec<u8>>,
     /// The index of that checkpoint.
     loaded_index: u64,
+    /// Those that reads use.
+    pub holds: RefCell<Arc<HoldStarts>>,
     create_storage: Box<dyn Fn(Arc<MemoryFileSystem>) -> Storage>,
     now: MonotonicTime,
 }
@@ -80,6 +86,7 @@ impl Replica {
             applied_index: 0,
             loaded_workloads: BTreeMap::new(),
             loaded_index: 0,
+            holds: RefCell::default(),
             create_storage: Box::new(create_storage),
             now: MonotonicTime(0),
         }
@@ -123,6 +130,14 @@ impl Replica {
 
     pub fn apply_log(&mut self, model: &Model) {
         assert_eq!(self.loaded_workloads, model.collect_states(self.loaded_index));
+        self.holds.replace(model.holds.clone());
+        self.store.set_retention_decoder(|state, holds| {
+            let workload = str::from_utf8(state).unwrap().split(' ').next().unwrap();
+            Ok(WorkloadRetention {
+                held_from: find_hold_start(holds, workload),
+                ..Default::default()
+            })
+        });
         while self.applied_index < model.get_last_index() {
             self.applied_index += 1;
             model.apply_entry(&mut self.store, self.applied_index);
@@ -153,7 +168,16 @@ impl Replica {
     }
 
     pub fn read(&self, query: Query) -> Result<ReadResult, StorageError> {
-        self.store.plan_read(query).execute()
+        let hold_start =
+            query.get_workload().and_then(|index| find_hold_start(&self.holds.borrow(), index));
+        self.store.plan_read(query).with_hold_start(hold_start).execute()
+    }
+
+    pub fn read_file(&self, path: &Path) -> Vec<u8> {
+        let file = self.disk.open_file(path, WriteMode::Buffered).unwrap();
+        let mut content = vec![0; file.get_size_bytes().unwrap() as usize];
+        file.read_exact_at(&mut content, 0).unwrap();
+        content
     }
 
     pub fn list_files(&self, extension: &str) -> Vec<(PathBuf, u64)> {

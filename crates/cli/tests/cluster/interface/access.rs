@@ -6,7 +6,7 @@ use tailfold_protocol::{Role, access::Token};
 
 use super::fixture::{ECHO_MODULE, Fixture, WORKLOAD};
 
-async fn create_token(fixture: &Fixture, grant: Value) -> String {
+pub async fn create_token(fixture: &Fixture, grant: Value) -> String {
     let created = fixture.send("POST /v1/tokens", grant.to_string()).await.parse_json();
     created["token"].as_str().unwrap().to_owned()
 }
@@ -19,7 +19,7 @@ fn list_permitted_roles(method: &str, path: &str) -> &'static [&'static str] {
         (
             "get",
             "inputs" | "query" | "state" | "explain" | "verify" | "export" | "rejections"
-            | "search" | "states" | "admin-log",
+            | "search" | "states" | "admin-log" | "legal-holds",
         ) => &["auditor"],
         (
             "get",
@@ -52,6 +52,7 @@ async fn every_operation_checks_the_token_and_its_role() {
             .replace("{name}", "auditor")
             .replace("/search", "/search?text=a")
             .replace("/result", &result_suffix)
+            .replace("echo/legal-holds", "echo/legal-holds?reason=a")
             .replace("/states", &states_suffix);
         for method in operations.as_object().unwrap().keys() {
             let target = format!("{} {url_path}", method.to_uppercase());

@@ -11,7 +11,7 @@ use tailfold_protocol::{
 use super::fixture::{Fixture, WORKLOAD};
 use crate::support::wait_until;
 
-async fn set_horizon(fixture: &Fixture, horizon: &str) {
+pub async fn set_horizon(fixture: &Fixture, horizon: &str) {
     let body = json!({"audit_horizon": horizon, "confirm_deletion": true});
     fixture.send("PUT /v1/retention", body.to_string()).await.parse_json();
 }
