@@ -141,7 +141,7 @@ impl Client {
             |shard| self.request_shard(shard, ShardRequest::DescribeApplication { app });
         let mut total = ApplicationStatus::default();
         for response in self.shared.layout.list_shards().map(send_request).collect::<Vec<_>>() {
-            total.add_shard(&expect_variant!(response.await?, ShardResponse::Application)?);
+            total.add_shard(&*expect_variant!(response.await?, ShardResponse::Application)?);
         }
         Ok(total)
     }

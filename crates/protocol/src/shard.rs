@@ -267,7 +267,7 @@ pub enum ShardResponse {
     },
     UnexpiredOffset(u64),
     Kafka(Box<KafkaResponse>),
-    Application(ApplicationStatus),
+    Application(Box<ApplicationStatus>),
     /// In ascending order of offset.
     Origins(Vec<(InputOffset, InputOrigin)>),
     Delivered(DeliveryReceipt),

@@ -124,7 +124,7 @@ macro_rules! define_field_module {
                 if scope.version >= FormatVersion::$version || serializer.is_human_readable() {
                     return value.serialize(serializer);
                 }
-                scope.check_omission(value).map_err(S::Error::custom)?;
+                scope.check_omission(FormatVersion::$version, value).map_err(S::Error::custom)?;
                 serializer.serialize_unit()
             }
 

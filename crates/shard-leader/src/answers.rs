@@ -109,7 +109,7 @@ pub fn select_answer(
             ShardResponse::RedriveCounts(state.get_redrive_counts(*app, *call_id))
         }
         ShardRequest::DescribeApplication { app } => {
-            ShardResponse::Application(describer.describe_application(*app))
+            ShardResponse::Application(Box::new(describer.describe_application(*app)))
         }
         ShardRequest::ListIncidents { app, incident, start, limit } => {
             let indexes = state.list_incidents(

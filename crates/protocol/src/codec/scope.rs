@@ -7,7 +7,7 @@ use std::{any::type_name, cell::Cell};
 
 use serde::Serialize;
 
-use super::{EncodeError, encode_into, encode_value, older_serializer::encode_older_into};
+use super::{EncodeError, encode_into, older_serializer::encode_older_into};
 use crate::version::FormatVersion;
 
 #[derive(Clone, Copy)]
@@ -61,10 +61,18 @@ impl Scope {
         result.inspect_err(|_| buffer.truncate(start))
     }
 
-    /// Checks that this scope permits the omission of a field whose value is `value`.
-    pub fn check_omission<T: Serialize + Default>(self, value: &T) -> Result<(), EncodeError> {
-        let is_default = || encode_value(value) == encode_value(&T::default());
-        if self.is_lossless && !Self::new(FormatVersion::LATEST).enter(is_default) {
+    /// Checks that this scope permits the omission of a field whose value is `value`, and which the
+    /// version `added_in` added. An optional part that is later than `added_in` does not prevent it.
+    pub fn check_omission<T: Serialize + Default>(
+        self,
+        added_in: FormatVersion,
+        value: &T,
+    ) -> Result<(), EncodeError> {
+        let encode = |value: &T| {
+            let mut buffer = Vec::new();
+            Self { version: added_in, ..self }.encode_into(value, &mut buffer).ok().map(|()| buffer)
+        };
+        if self.is_lossless && encode(value) != encode(&T::default()) {
             let name = type_name::<T>().rsplit("::").next().unwrap_or_default();
             return Err(EncodeError(format!("a value of type {}", name.trim_end_matches('>'))));
         }
