@@ -21,6 +21,7 @@ The figures are those of their time. `bugs/` has one file for each investigated 
 - [Proposal cadence, and the CPU per input](proposal-cadence.md)
 - [The fixed cost of an interval, and the highest rates](interval-cost.md)
 - [Rounds, and polls of only the replicas with work](rounds.md)
+- [Streams, threads and polling](data-path.md)
 - [One commit for an input and its step](shared-commits.md)
 - [Sending inputs to agents before they commit](early-dispatch.md)
 - [The bytes and the CPU of one input on a log node](entry-size.md)

@@ -450,6 +450,7 @@ impl ClusterOptions {
         settings.replica_count = self.replicas.unwrap_or(settings.replica_count);
         settings.shard_count = self.shards.unwrap_or(settings.shard_count);
         settings.lane_count = self.lanes.unwrap_or(settings.lane_count);
+        settings.is_low_latency = self.low_latency;
         settings.retention.audit_horizon =
             self.audit_horizon.unwrap_or(settings.retention.audit_horizon);
         if self.upgrade_from.is_some() {

@@ -27,6 +27,9 @@ pub struct SettingsArguments {
     /// Replicas of each shard: 1, 3 or 5 [default: 5 with five or more log nodes, otherwise 3]
     #[arg(long, value_name = "N")]
     replicas: Option<u8>,
+    /// Poll for the lowest latency, which takes up to four cores for each log node and one for each agent and client
+    #[arg(long)]
+    pub low_latency: bool,
     /// Back up, and move old segments, to s3://BUCKET/PREFIX or file:///DIRECTORY
     #[arg(long, value_name = "URL", group = "object_store")]
     archive_url: Option<String>,
@@ -67,6 +70,7 @@ impl SettingsArguments {
         let mut settings = ClusterSettings {
             replica_count: self.replicas.unwrap_or(if log_node_count >= 5 { 5 } else { 3 }),
             restore: self.restore.prepare_restore(&archive)?,
+            is_low_latency: self.low_latency,
             skips_restore_pause: self.restore.resume,
             archive: self.archive_url.is_some().then_some(archive),
             ..ClusterSettings::default()

@@ -63,6 +63,8 @@ pub struct ClusterSettings {
     pub format_version: FormatVersion,
     /// Makes the nodes accept the variables and settings that inject faults.
     pub permits_fault_injection: bool,
+    /// Sets `low_latency` in the configuration of every node and client.
+    pub is_low_latency: bool,
 }
 
 impl Default for ClusterSettings {
@@ -78,6 +80,7 @@ impl Default for ClusterSettings {
             skips_restore_pause: false,
             format_version: FormatVersion::LATEST,
             permits_fault_injection: false,
+            is_low_latency: false,
         }
     }
 }
@@ -168,8 +171,9 @@ impl ClusterDirectory {
             files::write_json(&directory.path.join(RESTORE_FILE), restore)?;
         }
         let stores = ObjectStores { archive: settings.archive.clone(), restore };
+        let shared = SharedConfig { stores, is_low_latency: settings.is_low_latency };
         for spec in nodes.iter().chain([&NodeSpec::new_client(ADMIN_CLIENT)]) {
-            let config = directory.write_node(&partial, spec, &stores, &mut map_files)?;
+            let config = directory.write_node(&partial, spec, &shared, &mut map_files)?;
             match spec.id.role {
                 Role::Log => prepare_data_directory(&config)?,
                 Role::Client => files::replace_file(&config.directory.join(TOKEN_FILE), &token.0)?,
@@ -235,18 +239,21 @@ impl ClusterDirectory {
             }
             stores => stores.unwrap_or_default(),
         };
-        self.write_node(&self.path.join(NODES_DIRECTORY), spec, &stores, &mut MapFiles::new(map))
+        let is_low_latency = self.load_node(ADMIN_CLIENT).is_ok_and(|config| config.low_latency);
+        let shared = SharedConfig { stores, is_low_latency };
+        self.write_node(&self.path.join(NODES_DIRECTORY), spec, &shared, &mut MapFiles::new(map))
     }
 
     fn write_node(
         &self,
         parent: &Path,
         spec: &NodeSpec,
-        stores: &ObjectStores,
+        SharedConfig { stores, is_low_latency }: &SharedConfig,
         map_files: &mut MapFiles<'_>,
     ) -> Result<NodeConfig, ClusterError> {
         let path = parent.join(spec.id.to_string());
         let mut config = spec.build_config(&path, self.authorities.get_cluster_id());
+        config.low_latency = *is_low_latency;
         if spec.id.role == Role::Log {
             (config.archive, config.restore) = (stores.archive.clone(), stores.restore.clone());
         }
@@ -261,6 +268,12 @@ impl ClusterDirectory {
         config.save()?;
         Ok(config)
     }
+}
+
+/// What a new node has in common with the others.
+struct SharedConfig {
+    stores: ObjectStores,
+    is_low_latency: bool,
 }
 
 /// The tables that all log nodes share.

@@ -19,18 +19,19 @@ pub struct JoinFile {
     authority: Authority,
     trusted_authorities: String,
     cluster_map: ClusterMap,
+    #[serde(default)]
+    low_latency: bool,
 }
 
 impl JoinFile {
     pub fn create(directory: &ClusterDirectory) -> Result<Self, ClusterError> {
+        let client_config = directory.load_node(ADMIN_CLIENT)?;
         Ok(Self {
             format_version: FORMAT_VERSION,
             authority: directory.authorities.signing.generate_intermediate()?,
             trusted_authorities: directory.authorities.format_bundle(),
-            cluster_map: directory
-                .load_node(ADMIN_CLIENT)?
-                .load_cluster_map()?
-                .clone_without_tokens(),
+            cluster_map: client_config.load_cluster_map()?.clone_without_tokens(),
+            low_latency: client_config.low_latency,
         })
     }
 
@@ -55,6 +56,8 @@ impl JoinFile {
         files::replace_file(&directory.join(TRUSTED_AUTHORITIES_FILE), &self.trusted_authorities)?;
         files::write_json(&directory.join(CLUSTER_MAP_FILE), &self.cluster_map)?;
         self.authority.issue_identity(spec.id, None, directory)?;
-        Ok(spec.build_config(directory, self.authority.get_cluster_id()))
+        let mut config = spec.build_config(directory, self.authority.get_cluster_id());
+        config.low_latency = self.low_latency;
+        Ok(config)
     }
 }

@@ -80,7 +80,8 @@ impl LocalCluster {
     }
 
     /// Creates the cluster in `path`, or opens the one there, without starting it. An existing
-    /// cluster keeps its nodes and settings, and its ports unless `options.base_port` differs.
+    /// cluster keeps its nodes, its settings other than `is_low_latency`, and its ports unless
+    /// `options.base_port` differs.
     pub fn open(path: &Path, options: LocalOptions) -> Result<Self, ClusterError> {
         tailfold_transport::raise_file_limit();
         files::create_private_directory(path)?;
@@ -115,6 +116,11 @@ impl LocalCluster {
             if first.is_some_and(|config| config.listen_address != format!("127.0.0.1:{port}")) {
                 move_nodes(&mut configs, &mut ports)?;
             }
+        }
+        let is_low_latency = options.settings.is_low_latency;
+        for config in configs.iter_mut().filter(|config| config.low_latency != is_low_latency) {
+            config.low_latency = is_low_latency;
+            config.save()?;
         }
         configs.iter().for_each(|config| ports.exclude_address(&config.listen_address));
         override_gateway_addresses(&mut configs)?;
@@ -439,5 +445,25 @@ mod tests {
         let _descriptor_copy = cluster.directory_lock.try_clone().unwrap();
         drop(cluster);
         open_cluster().unwrap();
+    }
+
+    #[test]
+    fn low_latency_reaches_every_node_until_the_cluster_reopens_without_it() {
+        let directory = tempfile::tempdir().unwrap();
+        for (index, is_low_latency) in [(100, true), (101, false), (102, true)] {
+            let mut options = LocalOptions::new("tailfold");
+            options.settings.is_low_latency = is_low_latency;
+            let cluster = LocalCluster::open(directory.path(), options).unwrap();
+            let spec = crate::NodeSpec::new_client(NodeId::new(Role::Client, index));
+            cluster.directory.add_node(&spec, &cluster.client_config.cluster_map).unwrap();
+            for node in cluster.directory.list_nodes().unwrap() {
+                let config = cluster.directory.load_node(node).unwrap();
+                assert_eq!(config.low_latency, is_low_latency, "node={node}");
+            }
+            let join_file = crate::JoinFile::create(&cluster.directory).unwrap();
+            let spec = crate::NodeSpec::new_client(crate::JoinFile::compute_agent_id("host:1"));
+            let joined = join_file.write_node(tempfile::tempdir().unwrap().path(), &spec).unwrap();
+            assert_eq!(joined.low_latency, is_low_latency);
+        }
     }
 }

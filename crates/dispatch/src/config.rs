@@ -41,10 +41,6 @@ impl TakeoverPolicy {
 #[serde(default, deny_unknown_fields)]
 pub struct DispatchConfig {
     pub takeover_policy: TakeoverPolicy,
-    /// Whether agents receive inputs while those commit. See journal/early-dispatch.md.
-    pub early_dispatch: bool,
-    /// Whether a loaded leader replicates inputs together with their steps. See journal/shared-commits.md.
-    pub shared_commits: bool,
     /// The mean CPU time of an input from which an application uses all of a shard's agents. Below it,
     /// the frames and wake-ups of further agents cost more than the inputs. 0 makes each takeover
     /// smaller for about half as much CPU time again; see journal/active-agents.md.
@@ -70,8 +66,6 @@ impl Default for DispatchConfig {
     fn default() -> Self {
         Self {
             takeover_policy: TakeoverPolicy::default(),
-            early_dispatch: true,
-            shared_commits: true,
             expensive_input_us: 40,
             hedge_timeout_ms: 0,
             lease_timeout_ms: 2000,

@@ -481,14 +481,10 @@ impl Dispatcher {
         self.router.backlogs.has_backpressure
     }
 
-    pub fn is_early_dispatch_enabled(&self) -> bool {
-        self.router.agent_table.config.early_dispatch
-    }
-
     /// Returns whether an agent has inputs that it is likely to answer within `interval`.
     pub fn expects_answer(&self, now: MonotonicTime, interval: Duration) -> bool {
-        let AgentTable { config, links, .. } = &self.router.agent_table;
-        config.shared_commits && links.iter().any(|link| link.channel.expects_answer(now, interval))
+        let links = &self.router.agent_table.links;
+        links.iter().any(|link| link.channel.expects_answer(now, interval))
     }
 
     /// Handles an input that is saved exactly as given if its proposed entry commits.

@@ -34,6 +34,15 @@ pub enum Event {
     Disconnected { connection: ConnectionId, reason: String },
 }
 
+impl Event {
+    pub fn get_connection(&self) -> ConnectionId {
+        let (Self::Connected { connection, .. }
+        | Self::Message { connection, .. }
+        | Self::Disconnected { connection, .. }) = self;
+        *connection
+    }
+}
+
 /// The connections of one event loop. No method blocks.
 pub trait Network {
     /// Starts a connection. Messages sent before it is established are queued.
@@ -105,6 +114,11 @@ pub trait StateMachine {
     /// interval, so that their messages cause no wake-ups. Zero asks for every message at once.
     fn get_read_interval(&self) -> Duration {
         Duration::ZERO
+    }
+
+    /// Returns whether the machine leads a group. A loaded driver gives it another thread than the followers.
+    fn is_leading(&self) -> bool {
+        false
     }
 }
 

@@ -48,6 +48,11 @@ pub enum Message {
     /// Since version 4. From a client, on connection and when a placement changes. It keeps a group's
     /// former sole voter, which runs from an old disk, from serving that client.
     KnownPlacements(KnownPlacements),
+    /// Since version 5. The following messages in this direction belong to this stream of a connection that
+    /// a lane's leaders share. The transport consumes it.
+    SelectStream(u32),
+    /// Since version 5. Ends the selected stream in both directions.
+    CloseStream,
 }
 
 /// Why a message was not encoded for a peer with an older wire version.

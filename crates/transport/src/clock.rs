@@ -45,14 +45,6 @@ fn read_micros(clock: ClockId) -> i64 {
     time.tv_sec * 1_000_000 + time.tv_nsec / 1_000
 }
 
-/// Returns the CPU time that the calling thread has used.
-pub fn read_thread_cpu_time() -> Duration {
-    let time = clock_gettime(ClockId::ThreadCPUTime);
-    time.try_into().expect("CPU time is not negative")
-}
-
-/// Returns the CPU time that all threads of this process have used.
-pub fn read_process_cpu_time() -> Duration {
-    let time = clock_gettime(ClockId::ProcessCPUTime);
-    time.try_into().expect("CPU time is not negative")
+pub(crate) fn read_cpu_clock(clock: ClockId) -> Duration {
+    clock_gettime(clock).try_into().expect("CPU time is not negative")
 }

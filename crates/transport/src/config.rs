@@ -61,6 +61,11 @@ pub struct NodeConfig {
     pub restore: Option<RestoreConfig>,
     /// Where the node serves metrics and health checks.
     pub metrics_address: Option<SocketAddr>,
+    /// Whether the threads on the commit path poll instead of blocking, and a log node's rounds are short.
+    /// Off, because it takes up to four cores on a log node and one on an agent or a client, at any
+    /// load. Turn it on where those are free; see journal/data-path.md.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub low_latency: bool,
     /// Addresses to dial instead of those in the cluster map, such as a tunnel or a proxy.
     #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
     pub address_overrides: BTreeMap<NodeId, String>,
@@ -85,6 +90,7 @@ impl NodeConfig {
             archive: None,
             restore: None,
             metrics_address: None,
+            low_latency: false,
             address_overrides: BTreeMap::new(),
             tuning: toml::Table::new(),
         }

@@ -105,7 +105,7 @@ impl Connections {
         }
     }
 
-    fn allocate_id(&mut self) -> ConnectionId {
+    pub(crate) fn allocate_id(&mut self) -> ConnectionId {
         self.next_id += 1;
         ConnectionId(self.next_id)
     }
@@ -405,12 +405,7 @@ impl Network for Connections {
 
     fn close(&mut self, id: ConnectionId) {
         self.remove_connection(id);
-        self.events.retain(|event| {
-            let (Event::Connected { connection, .. }
-            | Event::Message { connection, .. }
-            | Event::Disconnected { connection, .. }) = event;
-            *connection != id
-        });
+        self.events.retain(|event| event.get_connection() != id);
     }
 
     fn is_established(&self, id: ConnectionId) -> bool {

@@ -2,7 +2,7 @@
 
 use std::{collections::BTreeMap, sync::Arc};
 
-use tailfold_protocol::{NodeId, machine::Target};
+use tailfold_protocol::{NodeId, Role, machine::Target};
 
 use crate::{
     EventLoop, NodeConfig, TransportError,
@@ -17,6 +17,8 @@ use crate::{
 pub struct Endpoint(Arc<Shared>);
 
 struct Shared {
+    role: Role,
+    is_low_latency: bool,
     credentials: CredentialStore,
     address_overrides: BTreeMap<NodeId, String>,
     resolver: Resolver,
@@ -27,6 +29,8 @@ impl Endpoint {
     pub fn open(config: &NodeConfig) -> Result<Self, TransportError> {
         crate::raise_file_limit();
         Ok(Self(Arc::new(Shared {
+            role: config.id.role,
+            is_low_latency: config.low_latency,
             credentials: CredentialStore::open(&config.directory, config.id)?,
             address_overrides: config.address_overrides.clone(),
             resolver: Resolver::default(),
@@ -60,6 +64,14 @@ impl Endpoint {
         .map_err(|cause| TransportError::Listen { address: address.to_owned(), cause })?;
         event_loops.last_mut().expect("lane_count is at least 1").listener = Some(listener);
         Ok(event_loops)
+    }
+
+    pub(crate) fn get_role(&self) -> Role {
+        self.0.role
+    }
+
+    pub(crate) fn is_low_latency(&self) -> bool {
+        self.0.is_low_latency
     }
 
     pub(crate) fn get_credentials(&self) -> Arc<Credentials> {

@@ -88,6 +88,7 @@ fn build_options(arguments: &Arguments) -> anyhow::Result<LocalOptions> {
     if !ClusterDirectory::has_cluster(&arguments.data_dir) {
         options.settings = arguments.settings.build_settings(options.log_node_count as usize)?;
     }
+    options.settings.is_low_latency = arguments.settings.low_latency;
     let is_default_usable = || {
         !ClusterDirectory::has_cluster(&arguments.data_dir)
             && TcpListener::bind(("127.0.0.1", DEFAULT_BASE_PORT)).is_ok()

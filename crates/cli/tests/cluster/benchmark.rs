@@ -28,6 +28,20 @@ async fn scorers_keep_their_states_through_all_events() -> anyhow::Result<()> {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn polling_nodes_survive_the_loss_of_an_agent() -> anyhow::Result<()> {
+    let _permit = acquire_cluster_permit().await;
+    let load = "--rate 300 --workloads 60 --warmup 0s --duration 1s --disturb-after 500ms";
+    let options = format!(
+        "{load} --low-latency --fault kill-agent --agents 2 --log-nodes 1 --shards 4 --lanes 1"
+    );
+    let report =
+        run_benchmark(&BenchOptions::parse_text(&options)?, Path::new(BINARY), &|_| {}).await?;
+    assert!(report.is_complete && report.input_count > 0, "{report}");
+    assert_eq!((report.violations.count, report.checked_output_count), (0, report.input_count));
+    Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn an_overloaded_run_reports_at_its_end_timeout() -> anyhow::Result<()> {
     let _permit = acquire_cluster_permit().await;
     let load = "--guest scorer --work-us 100000 --workloads 1 --rate 300 --warmup 0s --duration 1s";

@@ -407,8 +407,11 @@ impl StateMachine for Lane {
 
     fn get_read_interval(&self) -> Duration {
         // Clients send little to a lane without leaders, so a timer would only add wake-ups.
-        let has_leader = self.replicas.values().any(|replica| replica.get_raft().is_leader());
-        if has_leader { self.state.round.get_interval() } else { Duration::ZERO }
+        if self.is_leading() { self.state.round.get_interval() } else { Duration::ZERO }
+    }
+
+    fn is_leading(&self) -> bool {
+        self.replicas.values().any(|replica| replica.get_raft().is_leader())
     }
 
     fn is_stopped(&self) -> bool {

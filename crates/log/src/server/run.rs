@@ -40,6 +40,9 @@ const CONNECTION_MEMORY_PERCENT: usize = 20;
 /// Lets a trim start after another program has taken the last byte of the disk.
 const TRIM_RESERVE_BYTES: u64 = 32 << 20;
 
+/// A leader's thread needs about this long for a round at 250,000 inputs/s; see journal/data-path.md.
+const LOW_LATENCY_PROPOSAL_INTERVAL: Duration = Duration::from_micros(1024);
+
 struct SystemJobClock;
 
 impl JobClock for SystemJobClock {
@@ -96,7 +99,11 @@ pub fn run_node(config: NodeConfig) -> Result<(), NodeError> {
     let wal_directory =
         config.wal_dir.clone().unwrap_or_else(|| config.data_dir.join(WAL_DIRECTORY));
     lock_node_directories(&config.data_dir, &wal_directory)?;
-    let replication: ReplicationConfig = config.get_tuning("replication")?;
+    let mut replication: ReplicationConfig = config.get_tuning("replication")?;
+    if config.low_latency {
+        replication.max_proposal_interval =
+            replication.max_proposal_interval.min(LOW_LATENCY_PROPOSAL_INTERVAL);
+    }
     let host = OsHost::new(&config.directory.join(&replication.vmclock_path));
     let log_config = LogConfig {
         node: config.id,
@@ -146,7 +153,7 @@ pub fn run_node(config: NodeConfig) -> Result<(), NodeError> {
         .spawn(move || maintain_trim_reserve(&reserve_storage, spare_bytes))
         .map_err(TransportError::map_system("starting the reserve thread"))?;
     tracing::info!(node = %config.id, address = config.listen_address, "log node started");
-    run_lanes(event_loops, lanes, &handles)
+    run_lanes(event_loops, lanes, &handles, config.low_latency)
 }
 
 /// Allocates the reserve again once a trim has used it and freed space.
@@ -176,14 +183,15 @@ fn run_lanes(
     event_loops: Vec<EventLoop>,
     mut lanes: Vec<Lane>,
     handles: &[LoopHandle],
+    is_low_latency: bool,
 ) -> Result<(), NodeError> {
     let machines = lanes.iter_mut().map(|lane| lane as &mut (dyn StateMachine + Send));
     let mut shard_loops: Vec<_> = event_loops.into_iter().zip(machines).collect();
     // The metadata lane shares no thread, because a large map or module takes it milliseconds.
     let metadata_loop = shard_loops.split_off(shard_loops.len() - 1);
     let result = std::thread::scope(|scope| {
-        let metadata = scope.spawn(|| run_loop_group("metadata", metadata_loop, handles));
-        let result = run_loop_group("lanes", shard_loops, handles);
+        let metadata = scope.spawn(|| run_loop_group("metadata", metadata_loop, handles, false));
+        let result = run_loop_group("lanes", shard_loops, handles, is_low_latency);
         result.and(metadata.join().expect("a lane's panic aborts"))
     });
     lanes.iter_mut().find_map(Lane::take_failure).map_or(Ok(result?), Err)

@@ -263,8 +263,6 @@ impl Leader {
         ];
         if self.route_proposed_inputs(context, state) {
             dispatch_deadline = self.poll_dispatcher(context, state, store);
-            // The agents fold while the lane's other leaders propose.
-            context.network.flush();
             let next_round = now.get_next_multiple(context.consensus.get_proposal_interval());
             self.step_deadline = self.expects_steps(context).then_some(next_round);
         }
@@ -410,8 +408,7 @@ impl Leader {
 
     /// Returns whether there were any.
     fn route_proposed_inputs(&mut self, context: &Context<'_>, state: &ShardState) -> bool {
-        self.dispatcher.is_early_dispatch_enabled()
-            && context.consensus.get_commit_delay() < MAX_EARLY_DISPATCH_LATENCY
+        context.consensus.get_commit_delay() < MAX_EARLY_DISPATCH_LATENCY
             && context.consensus.has_stable_majority()
             && self.proposals.speculative_inputs.visit_new_inputs(
                 state,

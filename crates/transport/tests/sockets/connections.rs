@@ -63,11 +63,11 @@ fn a_deferrable_connection_is_not_read_before_the_end_of_the_interval() {
         (Authority::generate("test", 1).unwrap(), Duration::from_hours(1 << 20));
     let leader = Node::start_with_read_interval("log-0", &[&authority], interval);
     let agent = Node::start("agent-7", &[&authority]);
-    let [(outbound, deferred), (_, prompt)] = [(); 2].map(|()| leader.connect_to(&agent, 0));
+    let [(outbound, deferred), (_, prompt)] = [0, 1].map(|lane| leader.connect_to(&agent, lane));
     leader.lanes[0].execute(move |network| network.set_deferrable(outbound, true));
     agent.lanes[0].send_text(deferred, "deferred");
     for text in ["first", "second"] {
-        agent.lanes[0].send_text(prompt, text);
+        agent.lanes[1].send_text(prompt, text);
         assert_eq!(leader.lanes[0].expect_text(), text);
     }
     leader.lanes[0].execute(move |network| network.set_deferrable(outbound, false));

@@ -3,3 +3,4 @@
 mod certificates;
 mod connections;
 mod fixture;
+mod streams;
