@@ -93,6 +93,8 @@ pub struct Host {
     programs: BTreeMap<Digest, Option<Program>>,
     /// The number of `None` values in `programs`.
     compilation_count: usize,
+    /// Whether a program can have become obsolete since the last [`Self::evict_programs`].
+    pub is_eviction_due: bool,
     /// By deployment digest: why no node can load the module.
     invalid_modules: BTreeMap<Digest, String>,
     /// The digests passed to [`Self::request_program`] since the last [`Self::evict_programs`].
@@ -139,6 +141,7 @@ impl Host {
             module_downloads: Default::default(),
             programs: BTreeMap::new(),
             compilation_count: 0,
+            is_eviction_due: false,
             invalid_modules: BTreeMap::new(),
             requested_keys: BTreeSet::new(),
             sender,
@@ -252,6 +255,7 @@ impl Host {
         result: Result<Program, RuntimeError>,
     ) -> bool {
         self.compilation_count -= 1;
+        self.is_eviction_due = true;
         match result {
             Ok(program) => self.programs.insert(key, Some(program)).is_some(),
             Err(error) => {
@@ -267,14 +271,22 @@ impl Host {
         }
     }
 
-    /// Above `max_count` programs, forgets the compiled ones that `is_recent` rejects and that
+    /// Above `max_count` programs, forgets the compiled ones that `list_recent` lacks and that
     /// were not requested since the last call. A dormant workload needs the programs of all its
     /// pending boundaries at once, however many there are.
-    pub fn evict_programs(&mut self, max_count: usize, is_recent: impl Fn(&Digest) -> bool) {
+    pub fn evict_programs(
+        &mut self,
+        max_count: usize,
+        list_recent: impl FnOnce() -> BTreeSet<Digest>,
+    ) {
         let requested_keys = std::mem::take(&mut self.requested_keys);
-        if self.programs.len() > max_count {
+        if self.programs.len() > max_count && std::mem::take(&mut self.is_eviction_due) {
+            let recent_keys = list_recent();
             self.programs.retain(|key, program| {
-                program.is_none() || requested_keys.contains(key) || is_recent(key)
+                let is_recent = recent_keys.contains(key);
+                let is_used = program.is_none() || requested_keys.contains(key);
+                self.is_eviction_due |= is_used && !is_recent;
+                is_used || is_recent
             });
         }
     }

@@ -139,12 +139,13 @@ impl Agent {
 
     fn update_readiness(&mut self, now: MonotonicTime) {
         let first_poll_at = *self.first_poll_at.get_or_insert(now);
-        let list_shards = || self.shards.values().filter(|shard| shard.has_leader);
-        self.is_ready = (list_shards().next().is_some()
+        self.is_ready = (self.shards.values().any(|shard| shard.has_leader)
             || first_poll_at + FIRST_LEADER_TIMEOUT <= now)
-            && list_shards()
-                .flat_map(Shard::list_latest_programs)
-                .all(|key| self.host.has_loaded_module(key));
+            && self
+                .shards
+                .values_mut()
+                .filter(|shard| shard.has_leader)
+                .all(|shard| shard.has_loaded_latest_programs(&self.host));
         self.shards.values_mut().for_each(|shard| shard.port.is_report_due |= self.is_ready);
         metrics::gauge!("tailfold_agent_ready").set(f64::from(self.is_ready));
     }
@@ -319,8 +320,8 @@ impl Agent {
         }
         metrics::gauge!("tailfold_agent_instances").set(self.host.memory.count_instances() as f64);
         metrics::gauge!("tailfold_memory_used_bytes").set(self.get_used_memory_bytes() as f64);
-        self.host.evict_programs(MAX_CACHED_PROGRAMS, |key| {
-            self.shards.values().any(|shard| shard.is_recent_deployment(key))
+        self.host.evict_programs(MAX_CACHED_PROGRAMS, || {
+            self.shards.values().flat_map(Shard::list_recent_programs).copied().collect()
         });
     }
 }

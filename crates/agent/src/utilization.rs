@@ -9,6 +9,8 @@ use crate::application_table::ApplicationTable;
 #[derive(Default)]
 pub struct FoldTimeMeter {
     durations_ns: ApplicationTable<u64>,
+    /// Those with a duration.
+    active_apps: Vec<AppId>,
     period_start: MonotonicTime,
     previous_throttled_app: Option<AppId>,
 }
@@ -16,15 +18,22 @@ pub struct FoldTimeMeter {
 impl FoldTimeMeter {
     #[inline]
     pub fn record_time(&mut self, app: AppId, duration_ns: u64) {
-        *self.durations_ns.get_mut(app) += duration_ns;
+        let total_ns = self.durations_ns.get_mut(app);
+        if *total_ns == 0 && duration_ns > 0 {
+            self.active_apps.push(app);
+        }
+        *total_ns += duration_ns;
     }
 
     /// Returns the use of one core since the last call. A job counts only when it ends, so the agent is
     /// also full if inputs of `throttled_app` wait for compute time at two consecutive calls.
     pub fn take_use(&mut self, now: MonotonicTime, throttled_app: Option<AppId>) -> ResourceUse {
         let period = now.duration_since(std::mem::replace(&mut self.period_start, now));
-        let durations_ns = std::mem::take(&mut self.durations_ns);
-        let amounts = durations_ns.list_applications().map(|app| (app, durations_ns.get(app)));
+        self.active_apps.sort_unstable();
+        let amounts = self
+            .active_apps
+            .drain(..)
+            .map(|app| (app, std::mem::take(self.durations_ns.get_mut(app))));
         let used = summarize_use(amounts, period.as_nanos() as u64);
         let previous_app = std::mem::replace(&mut self.previous_throttled_app, throttled_app);
         if throttled_app.is_some() && throttled_app == previous_app {

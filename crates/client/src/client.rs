@@ -182,6 +182,11 @@ impl Client {
         self.shared.map_cache.wait_for_map(known_version).await
     }
 
+    /// Waits, without a timeout, until the cached map lacks `token_hash`.
+    pub async fn wait_for_revocation(&self, token_hash: &tailfold_protocol::Digest) {
+        self.shared.map_cache.wait_for_revocation(token_hash).await;
+    }
+
     /// Reads the map from the metadata group. It includes every completed change.
     pub async fn fetch_cluster_map(&self) -> Result<Arc<ClusterMap>, Error> {
         let response = self.request_metadata(MetadataRequest::GetClusterMap).await?;

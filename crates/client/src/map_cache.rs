@@ -2,7 +2,7 @@
 
 use std::{path::PathBuf, sync::Arc};
 
-use tailfold_protocol::{Role, cluster::ClusterMap};
+use tailfold_protocol::{Digest, Role, cluster::ClusterMap};
 use tailfold_transport::{NodeConfig, config::CLUSTER_MAP_FILE, files};
 use tokio::sync::watch;
 
@@ -17,6 +17,8 @@ struct MapState {
 #[derive(Clone)]
 pub(crate) struct MapCache {
     state: watch::Sender<MapState>,
+    /// Changes only after a map has lost a token, so that other changes wake no stream.
+    revocations: watch::Sender<()>,
     /// Rewritten when the log nodes change, so that a later start finds them even if all have been
     /// replaced. `None` for a log node, whose file is the origin of its replicated state.
     file: Option<(PathBuf, Role)>,
@@ -33,6 +35,7 @@ impl MapCache {
                 is_received: false,
                 revived_tokens: Vec::new(),
             }),
+            revocations: watch::Sender::new(()),
             file,
         }
     }
@@ -46,6 +49,14 @@ impl MapCache {
         let state =
             receiver.wait_for(|state| state.is_received && state.map.version > known_version);
         state.await.expect("self owns the sender").map.clone()
+    }
+
+    /// Waits until the map lacks `token_hash`.
+    pub(crate) async fn wait_for_revocation(&self, token_hash: &Digest) {
+        let mut receiver = self.revocations.subscribe();
+        while self.get_map().tokens.contains_key(token_hash) {
+            receiver.changed().await.expect("self owns the sender");
+        }
     }
 
     /// Waits for a token whose revocation this client had received and a recovery has lost.
@@ -65,6 +76,7 @@ impl MapCache {
     }
 
     pub(crate) fn publish_map(&self, map: Arc<ClusterMap>) {
+        let mut has_lost_token = false;
         self.state.send_if_modified(|state| {
             let is_newer = !state.is_received || map.get_rank() > state.map.get_rank();
             if is_newer {
@@ -74,10 +86,14 @@ impl MapCache {
                 if state.is_received {
                     state.revived_tokens.extend(map.list_revived_tokens(&state.map));
                 }
+                has_lost_token = map.tokens.has_lost_token(&state.map.tokens);
                 (state.map, state.is_received) = (map, true);
             }
             is_newer
         });
+        if has_lost_token {
+            self.revocations.send_replace(());
+        }
     }
 
     fn save_map(&self, map: &ClusterMap) {

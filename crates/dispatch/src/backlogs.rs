@@ -52,6 +52,8 @@ pub struct Backlog {
     recent_bytes: u64,
     /// Whether an agent has named the application since the last update of `credit`.
     is_saturated: bool,
+    /// Whether `Backlogs::active_apps` has the application.
+    is_active: bool,
     /// How many more inputs the agents can take. `None` without a limit.
     pub credit: Option<u64>,
 }
@@ -79,10 +81,14 @@ impl Backlog {
     }
 }
 
-/// By application id.
 #[derive(Default)]
 pub(crate) struct Backlogs {
+    /// By application id.
     backlogs: Vec<Backlog>,
+    /// Only these have counts or recent inputs, and only these are visited.
+    active_apps: Vec<AppId>,
+    /// The credit of the other applications.
+    idle_credit: Option<u64>,
     hot_workloads: BTreeMap<WorkloadIndex, HotWorkload>,
     now: MonotonicTime,
     pub has_backpressure: bool,
@@ -90,15 +96,27 @@ pub(crate) struct Backlogs {
 
 impl Backlogs {
     pub fn get_backlog(&self, app: AppId) -> Backlog {
-        self.backlogs.get(app.0 as usize).copied().unwrap_or_default()
+        match self.backlogs.get(app.0 as usize) {
+            Some(backlog) if backlog.is_active => *backlog,
+            Some(_) => Backlog { credit: self.idle_credit, ..Backlog::default() },
+            None => Backlog::default(),
+        }
     }
 
     #[inline]
     fn get_backlog_mut(&mut self, app: AppId) -> &mut Backlog {
-        if app.0 as usize >= self.backlogs.len() {
-            self.backlogs.resize(app.0 as usize + 1, Backlog::default());
+        if !self.backlogs.get(app.0 as usize).is_some_and(|backlog| backlog.is_active) {
+            self.activate_application(app);
         }
         &mut self.backlogs[app.0 as usize]
+    }
+
+    #[cold]
+    fn activate_application(&mut self, app: AppId) {
+        let backlog = Backlog { is_active: true, ..self.get_backlog(app) };
+        self.backlogs.resize(self.backlogs.len().max(app.0 as usize + 1), Backlog::default());
+        self.backlogs[app.0 as usize] = backlog;
+        self.active_apps.push(app);
     }
 
     /// Applies a change of the route's counts, or of `is_woken`, `is_held` or `is_stalled`.
@@ -154,14 +172,28 @@ impl Backlogs {
     }
 
     pub fn tick(&mut self) {
-        self.backlogs.iter_mut().for_each(|backlog| backlog.recent_bytes /= 2);
+        self.active_apps.retain(|app| {
+            let backlog = &mut self.backlogs[app.0 as usize];
+            backlog.recent_bytes /= 2;
+            backlog.is_active = backlog.is_saturated
+                || backlog.recent_bytes
+                    + backlog.input_count
+                    + backlog.message_count
+                    + backlog.woken_count
+                    > 0;
+            backlog.is_active
+        });
     }
 
     /// Attributes an agent's full window to the applications with the largest inputs.
     pub fn update_credits(&mut self, has_agent: bool, has_full_window: bool) {
-        let max_bytes = self.backlogs.iter().map(|backlog| backlog.recent_bytes).max().unwrap_or(0);
-        self.has_backpressure = false;
-        for backlog in &mut self.backlogs {
+        let sizes = self.active_apps.iter().map(|app| self.backlogs[app.0 as usize].recent_bytes);
+        let max_bytes = sizes.max().unwrap_or(0);
+        let are_all_blocked = has_full_window && max_bytes / 2 == 0;
+        self.idle_credit = has_agent.then_some(if are_all_blocked { 0 } else { MAX_BACKLOG_COUNT });
+        self.has_backpressure = self.idle_credit == Some(0) && !self.backlogs.is_empty();
+        for app in &self.active_apps {
+            let backlog = &mut self.backlogs[app.0 as usize];
             let is_saturated = std::mem::take(&mut backlog.is_saturated);
             let credit = if has_full_window && backlog.recent_bytes >= max_bytes / 2 {
                 0
@@ -212,6 +244,20 @@ mod tests {
     fn appends_wait_for_a_hot_workload_only_while_it_is_fast() {
         let credits = list_hot_credits([15_000, 5000, 24_576, 24_000, 24_576, 24_576, 24_576]);
         assert_eq!(credits, [30_720, 19_576, 0, 576, 0, 0, 30_720]);
+    }
+
+    #[test]
+    fn visits_an_application_only_until_it_is_idle() {
+        let mut backlogs = Backlogs::default();
+        (0..40_000).for_each(|app| backlogs.record_input(AppId(app), 128));
+        add_workload(&mut backlogs, 7, 68);
+        (0..8).for_each(|_| backlogs.tick());
+        backlogs.update_credits(true, false);
+        assert_eq!(backlogs.active_apps, [AppId(7)]);
+        assert_eq!(
+            [7, 8].map(|app| backlogs.get_backlog(AppId(app)).credit),
+            [32_700, 32_768].map(Some)
+        );
     }
 
     #[test]

@@ -414,7 +414,7 @@ impl Dispatcher {
         let restore_deadline = self.poll_restores(context, state, shard.store);
         let grant_deadline = self.upload_grants.send_grants(context, shard.store);
         let is_new_map = self.connector.apply_cluster_map(context, &mut self.router.agent_table);
-        let deployment_count = state.deployments.iter().map(Vec::len).sum();
+        let deployment_count = state.installed_deployments.len();
         let is_deployed =
             std::mem::replace(&mut self.deployment_count, deployment_count) != deployment_count;
         if is_new_map || is_deployed || self.next_check_at <= context.now.monotonic {

@@ -56,7 +56,7 @@ pub(crate) struct Channel {
     /// The value of `sent_bytes` and the time after each batch that needs an answer.
     unanswered: VecDeque<(u64, MonotonicTime)>,
     /// By application id.
-    sent_deployment_counts: Vec<usize>,
+    sent_deployment_count: usize,
     /// Workloads whose assignment must be sent again when the window has room.
     pub stale_workloads: VecDeque<WorkloadIndex>,
     /// Those that [`Self::pop_stale_workload`] has sorted. No queue is empty.
@@ -327,19 +327,19 @@ impl Channel {
         }
     }
 
-    /// Sends the deployments that the agent has not received. `deployments` is by application id.
-    pub fn send_deployments(&mut self, context: &mut Context<'_>, deployments: &[Vec<Deployment>]) {
-        self.sent_deployment_counts.resize(deployments.len(), 0);
-        let mut unsent = Vec::new();
-        for ((app, history), sent_count) in
-            (0..).zip(deployments).zip(&mut self.sent_deployment_counts)
-        {
+    /// Sends the deployments that the agent has not received.
+    pub fn send_deployments(
+        &mut self,
+        context: &mut Context<'_>,
+        state: &tailfold_shard_state::ShardState,
+    ) {
+        let installed = &state.installed_deployments;
+        let sent_count = std::mem::replace(&mut self.sent_deployment_count, installed.len());
+        let mut unsent = Vec::from_iter(installed[sent_count..].iter().map(|&(app, id)| {
+            let deployment = state.get_deployment(app, id).expect("the deployment is installed");
             // The shard selects each workload's deployments, so an agent needs no canary keys.
-            let copy_item =
-                |item: &Deployment| (AppId(app), Deployment { canary: None, ..item.clone() });
-            unsent.extend(history[*sent_count..].iter().map(copy_item));
-            *sent_count = history.len();
-        }
+            (app, Deployment { canary: None, ..deployment.clone() })
+        }));
         while !unsent.is_empty() {
             let length =
                 find_page_length(unsent.iter().map(|(_, item)| item)).unwrap_or(unsent.len());

@@ -4,7 +4,7 @@ use std::{collections::BTreeMap, time::Duration};
 
 use tailfold_service::Context;
 
-use tailfold_protocol::{AppId, MonotonicTime, Role, agent::Placement, version::FormatVersion};
+use tailfold_protocol::{MonotonicTime, Role, agent::Placement, version::FormatVersion};
 use tailfold_shard_state::ShardState;
 
 use crate::{
@@ -83,7 +83,7 @@ impl Dispatcher {
         let dial_deadline =
             self.connector.dial_agents(context, agent_table, has_workloads, needs_agent);
         for link in agent_table.links.iter_mut().filter(|link| link.is_connected()) {
-            link.channel.send_deployments(context, &state.deployments);
+            link.channel.send_deployments(context, state);
         }
         let connections = agent_table.links.iter().filter_map(|link| link.channel.connection);
         self.delta_announcer.announce_deltas(context, state, connections);
@@ -136,10 +136,8 @@ impl Dispatcher {
         let AgentTable { planner, legacy_placement, links, .. } = agent_table;
         let ends_legacy = state.active_version >= FormatVersion::V5
             && legacy_placement.convert_to_tables(now, planner);
-        let apps = (0..state.deployments.len() as u32).map(AppId);
-        let workload_counts = Vec::from_iter(apps.map(|app| state.workloads.count_workloads(app)));
         let agents = links.iter().filter_map(|link| Some((link.node, get_fitness(link)?)));
-        let summary = planner.plan_placement(now, agents, &workload_counts);
+        let summary = planner.plan_placement(now, agents, state.workloads.get_workload_counts());
         if summary.has_load_moves {
             tracing::debug!(shard = %agent_table.shard, "moving workloads because of load");
             agent_table.counters.record_move("load");

@@ -12,7 +12,7 @@ mod work;
 use std::num::NonZeroU64;
 
 pub use fair_queue::FairQueue;
-pub use memory_shares::{ApplicationCharges, MemoryShares};
+pub use memory_shares::{ApplicationCharges, CHARGE_RESOLUTION_BYTES, MemoryShares};
 pub use record_window::{ApplicationWindows, LARGE_RECORD_BYTES, RecordWindow, WindowCharge};
 use serde::{Deserialize, Deserializer, de::Error};
 pub use shares::Shares;

@@ -180,12 +180,7 @@ impl Caller {
 
     /// Waits until a stream must end: the token is revoked or expires, or the gateway stops.
     pub(crate) async fn wait_for_interruption(self) -> ApiError {
-        let wait_for_revocation = async {
-            let mut map = self.gateway.client.get_cluster_map();
-            while map.tokens.contains_key(&self.token_hash) {
-                map = self.gateway.client.wait_for_cluster_map(map.version).await;
-            }
-        };
+        let wait_for_revocation = self.gateway.client.wait_for_revocation(&self.token_hash);
         let wait_for_expiry = async {
             while !self.grant.has_expired(Clock::read_system_time()) {
                 let Some(expires_at) = self.grant.expires_at else { return pending().await };

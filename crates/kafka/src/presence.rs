@@ -142,6 +142,8 @@ impl View {
 pub struct Presence {
     view: RwLock<View>,
     round_ended: Notify,
+    /// Is notified only while the gateway is isolated, because every stream waits for it.
+    isolated_round_ended: Notify,
 }
 
 impl Presence {
@@ -152,11 +154,18 @@ impl Presence {
     fn update_view(&self, update: impl FnOnce(&mut View)) {
         update(&mut self.view.write());
         self.round_ended.notify_waiters();
+        if self.get_view().is_isolated() {
+            self.isolated_round_ended.notify_waiters();
+        }
     }
 
     async fn wait_until(&self, condition: impl Fn(&View) -> bool) {
+        self.wait_for_round(&self.round_ended, condition).await;
+    }
+
+    async fn wait_for_round(&self, rounds: &Notify, condition: impl Fn(&View) -> bool) {
         loop {
-            let round_end = self.round_ended.notified();
+            let round_end = rounds.notified();
             if condition(&self.get_view()) {
                 return;
             }
@@ -173,7 +182,7 @@ impl Presence {
 
     /// Resolves once this gateway is isolated and does not reach one of `shards`.
     pub async fn wait_for_isolation(&self, shards: &[GroupId]) {
-        self.wait_until(|view| {
+        self.wait_for_round(&self.isolated_round_ended, |view| {
             view.is_isolated() && view.unreachable_shards.iter().any(|id| shards.contains(id))
         })
         .await;
@@ -209,7 +218,7 @@ impl Presence {
             (client.with_timeout(HEARTBEAT_INTERVAL), token_client.get_cluster_map());
         loop {
             let map = token_client.wait_for_cluster_map(previous.version).await;
-            if previous.tokens.keys().any(|hash| !map.tokens.contains_key(hash)) {
+            if map.tokens.has_lost_token(&previous.tokens) {
                 let heartbeat = self.get_view().create_heartbeat(map.version);
                 // The next round repeats a heartbeat that fails.
                 let _ = client

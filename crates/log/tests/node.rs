@@ -85,7 +85,7 @@ impl Node {
         let info = NodeInfo { address: String::new(), zone: String::new(), is_draining: false };
         let grant = Grant { role: TokenRole::Auditor, ..Grant::new_admin("auditor") };
         map.nodes.insert(NODE, info);
-        map.tokens = BTreeMap::from([(Token(AUDITOR_TOKEN.into()).compute_hash(), grant)]);
+        map.tokens = BTreeMap::from([(Token(AUDITOR_TOKEN.into()).compute_hash(), grant)]).into();
         assign_initial_placements(&mut map, 1);
         let config = LogConfig {
             node: NODE,
@@ -285,7 +285,13 @@ fn sends_the_map_only_to_authenticated_peers_and_tokens_only_to_servers() {
             Message::Authenticate(Token(token.into())),
             Message::WatchClusterMap { known_version: 0 },
         ];
-        match node.exchange_messages(role, messages).sent.pop() {
+        let Some(Message::MapUpdate(update)) = node.exchange_messages(role, messages).sent.pop()
+        else {
+            return None;
+        };
+        match tailfold_protocol::map_update::MapBase::default()
+            .decode_update(ConnectionId(0), *update)
+        {
             Some(Message::ClusterMap(map)) => Some(map.tokens.len()),
             _ => None,
         }

@@ -63,7 +63,8 @@ impl Applications {
     /// Makes `map`, which can know changes that a rewind lost, name only what the group has.
     pub fn reconcile_map(&mut self, map: &mut ClusterMap) {
         self.deployments.resize_with(map.applications.len(), Vec::new);
-        for (index, application) in map.applications.iter_mut().enumerate() {
+        for index in 0..map.applications.len() {
+            let application = &mut map.applications[index];
             application.latest_deployment = DeploymentId(self.deployments[index].len() as u32);
             let latest = self.directives.get(index).and_then(|all| all.last());
             application.latest_directive = latest.map(|issued| issued.id).unwrap_or_default();

@@ -62,6 +62,7 @@ pub struct Metadata {
     module_changes: ModuleChanges,
     reads: VecDeque<(u64, Session, Requester, MetadataRequest)>,
     last_barrier_id: u64,
+    token_expiries: tokens::ExpiryIndex,
 }
 
 impl Metadata {
@@ -87,6 +88,7 @@ impl Metadata {
             module_changes: ModuleChanges::default(),
             reads: VecDeque::new(),
             last_barrier_id: 0,
+            token_expiries: Default::default(),
         })
     }
 
@@ -241,8 +243,10 @@ impl Metadata {
     /// Proposes the removal of expired tokens or else the settlement of the group's own override, and
     /// returns the time of the next check.
     fn propose_own_change(&mut self, context: &mut Context<'_>) -> Option<MonotonicTime> {
-        let (expiry, now) =
-            (tokens::find_next_expiry(self.get_cluster_map()?), context.now.monotonic);
+        let (expiry, now) = (
+            self.token_expiries.find_next_expiry(self.state.get_cluster_map()?),
+            context.now.monotonic,
+        );
         let settlement = context.find_override_settlement();
         if expiry.is_none() && settlement.is_none() {
             return None;

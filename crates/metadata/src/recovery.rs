@@ -90,7 +90,7 @@ impl MetadataState {
         let description =
             format!("recovered the metadata group from {source} map, version {}", map.version);
         if has_ranks {
-            let token_hashes = map.tokens.keys().copied().collect();
+            let token_hashes = std::sync::Arc::new(map.tokens.keys().copied().collect());
             map.recovered_tokens = RecoveredTokens { map_version: map.version, token_hashes };
             map.version = cached.version.max(self.map.version);
             map.active_version = cached.active_version.max(self.map.active_version);

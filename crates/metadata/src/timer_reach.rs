@@ -25,7 +25,9 @@ impl ReplicatedState {
     ) -> Result<Vec<TimerFreeApplication>, StorageError> {
         let Some(metadata) = &self.metadata else { return Ok(Vec::new()) };
         let mut candidates = BTreeMap::new();
-        'applications: for (app, application) in (0..).map(AppId).zip(&metadata.map.applications) {
+        'applications: for (app, application) in
+            (0..).map(AppId).zip(metadata.map.applications.iter())
+        {
             let (latest_deployment, mut can_send) = (application.latest_deployment, false);
             let mut receivers = BTreeSet::new();
             let ids = (1..=latest_deployment.0).map(DeploymentId);

@@ -1,9 +1,11 @@
 //! The changes to the cluster map's tokens.
 
+use std::collections::BTreeSet;
+
 use tailfold_protocol::{
     Digest, Error, Timestamp,
     access::{Action, Grant, NonIdempotentAppends, Scope},
-    cluster::ClusterMap,
+    cluster::{ClusterMap, TokenTable},
     limits::MAX_KEY_BYTES,
 };
 
@@ -20,8 +22,7 @@ pub fn create_token(
     check_name("token", name)?;
     app.as_ref().map_or(Ok(()), |app| check_name("application", app))?;
     Error::check_size("the key prefix", key_prefix.len(), MAX_KEY_BYTES)?;
-    if map.tokens.contains_key(&token_hash) || map.tokens.values().any(|other| other.name == *name)
-    {
+    if map.tokens.contains_key(&token_hash) || map.tokens.find_by_name(name).is_some() {
         return Err(Error::InvalidRequest(format!("token {name:?} already exists")));
     }
     let expiry = expires_at.map(|time| format!(", expires_at={time}")).unwrap_or_default();
@@ -48,21 +49,23 @@ pub fn update_token(
     name: &str,
     allow_non_idempotent: bool,
 ) -> Result<String, Error> {
-    let grant = map.tokens.values_mut().find(|grant| grant.name == name);
-    grant.ok_or_else(|| Error::NotFound(format!("token {name:?}")))?.non_idempotent_appends =
-        if allow_non_idempotent {
-            NonIdempotentAppends::Allowed
-        } else {
-            NonIdempotentAppends::Refused
-        };
+    let (hash, grant) = find_token(map, name)?;
+    let non_idempotent_appends = match allow_non_idempotent {
+        true => NonIdempotentAppends::Allowed,
+        false => NonIdempotentAppends::Refused,
+    };
+    map.tokens.insert(hash, Grant { non_idempotent_appends, ..grant });
     Ok(format!("set allow_non_idempotent={allow_non_idempotent} on token {name}"))
 }
 
+fn find_token(map: &ClusterMap, name: &str) -> Result<(Digest, Grant), Error> {
+    let found = map.tokens.find_by_name(name).map(|(hash, grant)| (hash, grant.clone()));
+    found.ok_or_else(|| Error::NotFound(format!("token {name:?}")))
+}
+
 pub fn revoke_token(map: &mut ClusterMap, name: &str) -> Result<String, Error> {
-    if !map.tokens.values().any(|grant| grant.name == name) {
-        return Err(Error::NotFound(format!("token {name:?}")));
-    }
-    map.tokens.retain(|_, grant| grant.name != name);
+    let (hash, _) = find_token(map, name)?;
+    map.tokens.remove(&hash);
     let is_permanent_admin = |grant: &Grant| {
         grant.expires_at.is_none()
             && grant.authorize_action(Action::Administer, Scope::Cluster).is_ok()
@@ -75,12 +78,31 @@ pub fn revoke_token(map: &mut ClusterMap, name: &str) -> Result<String, Error> {
     Ok(format!("revoked token {name}"))
 }
 
-pub fn find_next_expiry(map: &ClusterMap) -> Option<Timestamp> {
-    map.tokens.values().filter_map(|grant| grant.expires_at).min()
+/// The expiries of the tokens in the last map that it has seen.
+#[derive(Default)]
+pub struct ExpiryIndex {
+    tokens: TokenTable,
+    expiries: BTreeSet<(Timestamp, Digest)>,
+}
+
+impl ExpiryIndex {
+    pub fn find_next_expiry(&mut self, map: &ClusterMap) -> Option<Timestamp> {
+        let earlier = std::mem::replace(&mut self.tokens, map.tokens.clone());
+        for (hash, grant) in map.tokens.list_changes(&earlier) {
+            let get_entry = |grant: Option<&Grant>| Some((grant?.expires_at?, *hash));
+            if let Some(entry) = get_entry(earlier.get(hash)) {
+                self.expiries.remove(&entry);
+            }
+            self.expiries.extend(get_entry(grant));
+        }
+        self.expiries.first().map(|(time, _)| *time)
+    }
 }
 
 pub fn expire_tokens(map: &mut ClusterMap, time: Timestamp) -> String {
-    let expired = map.tokens.extract_if(.., |_, grant| grant.has_expired(time));
-    let names: Vec<_> = expired.map(|(_, grant)| grant.name).collect();
+    let expired = map.tokens.iter().filter(|(_, grant)| grant.has_expired(time));
+    let hashes = Vec::from_iter(expired.map(|(hash, _)| *hash));
+    let names =
+        Vec::from_iter(hashes.iter().filter_map(|hash| Some(map.tokens.remove(hash)?.name)));
     format!("removed expired tokens {}", names.join(", "))
 }

@@ -1,15 +1,20 @@
 //! The cluster map: the metadata group's state, which every node caches.
 
+mod application_list;
+mod token_table;
+
 use std::{
     collections::{BTreeMap, BTreeSet},
+    sync::Arc,
     time::Duration,
 };
 
 use serde::{Deserialize, Serialize};
 
+pub use self::{application_list::ApplicationList, token_table::TokenTable};
 use crate::{
     AppId, DeploymentId, Digest, DirectiveId, Error, GroupId, LaneId, NodeId, Role, Timestamp,
-    access::{Action, Grant, Scope},
+    access::Grant,
     legal_hold::{LegalHold, LegalHolds},
     machine::Target,
     restore_pause::{DrainPolicy, RestorePause, RestorePhase},
@@ -34,9 +39,9 @@ pub struct ClusterMap {
     pub shards: Vec<GroupPlacement>,
     pub metadata_group: GroupPlacement,
     /// By application id.
-    pub applications: Vec<Application>,
+    pub applications: ApplicationList,
     /// By token hash.
-    pub tokens: BTreeMap<Digest, Grant>,
+    pub tokens: TokenTable,
     /// The version in which groups store, and whose features they accept. Every node supports it.
     #[serde(default, with = "crate::version::reported")]
     pub active_version: FormatVersion,
@@ -77,7 +82,7 @@ pub struct ClusterMap {
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct RecoveredTokens {
     pub map_version: u64,
-    pub token_hashes: BTreeSet<Digest>,
+    pub token_hashes: Arc<BTreeSet<Digest>>,
 }
 
 /// Orders the maps of one cluster. A history that the cluster has left can continue on nodes that are
@@ -174,8 +179,8 @@ impl ClusterMap {
             shards: Vec::new(),
             metadata_group: GroupPlacement { replicas: Vec::new() },
             removed_nodes: Default::default(),
-            applications: Vec::new(),
-            tokens: BTreeMap::new(),
+            applications: ApplicationList::default(),
+            tokens: TokenTable::default(),
             active_version: FormatVersion::LATEST,
             left_v1_at: None,
             recoveries: BTreeMap::new(),
@@ -208,11 +213,19 @@ impl ClusterMap {
     /// a map with tokens that this one replaces.
     pub fn list_revived_tokens(&self, earlier: &Self) -> Vec<String> {
         let RecoveredTokens { map_version, token_hashes } = &self.recovered_tokens;
-        let is_missed =
-            earlier.version > *map_version && earlier.recovered_tokens != self.recovered_tokens;
-        let revoked =
-            token_hashes.iter().filter(|hash| is_missed && !earlier.tokens.contains_key(hash));
+        if earlier.version <= *map_version || earlier.recovered_tokens == self.recovered_tokens {
+            return Vec::new();
+        }
+        let revoked = token_hashes.iter().filter(|hash| !earlier.tokens.contains_key(hash));
         revoked.filter_map(|hash| Some(self.tokens.get(hash)?.name.clone())).collect()
+    }
+
+    /// Returns whether this map can refuse a read that `earlier` permits.
+    pub fn can_revoke_access(&self, earlier: &Self) -> bool {
+        self.tokens.list_changes(&earlier.tokens).any(|(hash, _)| earlier.tokens.contains_key(hash))
+            || self.removed_nodes != earlier.removed_nodes
+            || self.recoveries != earlier.recoveries
+            || self.applications.len() < earlier.applications.len()
     }
 
     /// Returns whether the metadata group has several replicas. No change makes that false again.
@@ -293,12 +306,11 @@ impl ClusterMap {
     }
 
     pub fn find_application(&self, name: &str) -> Result<AppId, Error> {
-        let find_index = |name| self.applications.iter().position(|other| other.name == name);
-        match find_index(name).filter(|_| !name.is_empty()) {
-            Some(index) => Ok(AppId(index as u32)),
-            None if find_index("").is_some() => Err(Error::PermissionDenied(format!(
-                "the token covers no application named {name:?}"
-            ))),
+        match self.applications.find_id(name) {
+            Some(app) => Ok(app),
+            None if self.applications.has_hidden_entries() => Err(Error::PermissionDenied(
+                format!("the token covers no application named {name:?}"),
+            )),
             None => Err(Error::UnknownApplication(name.into())),
         }
     }
@@ -345,11 +357,8 @@ impl ClusterMap {
         }
         self.nodes.retain(|node, _| node.role == Role::Log);
         self.removed_nodes.clear();
-        for application in &mut self.applications {
-            let scope = Scope::Application(&application.name);
-            if grant.authorize_action(Action::Describe, scope).is_err() {
-                *application = Application::default();
-            }
+        if let Some(name) = &grant.app {
+            self.applications.hide_others(self.applications.find_id(name));
         }
     }
 

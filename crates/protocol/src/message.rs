@@ -53,6 +53,9 @@ pub enum Message {
     SelectStream(u32),
     /// Since version 5. Ends the selected stream in both directions.
     CloseStream,
+    /// Since version 5. From a log node to another, or to a peer that watches the map. It replaces
+    /// a message that holds a map.
+    MapUpdate(Box<crate::map_update::MapUpdate>),
 }
 
 /// Why a message was not encoded for a peer with an older wire version.

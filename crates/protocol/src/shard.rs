@@ -279,6 +279,12 @@ pub enum ShardResponse {
     /// The read waits for the archive, which is answering. Its response follows under the same id.
     InProgress,
     Imported(crate::import::ImportReceipt),
+    /// Since version 5. Has the id of the connection's first subscription at this leader. Except for
+    /// `excluded`, that subscription and the later ones have received all their outputs before `position`.
+    IdlePosition {
+        position: crate::history::OutputPosition,
+        excluded: Vec<crate::RequestId>,
+    },
 }
 
 /// A workload's committed position and the nodes that serve it.

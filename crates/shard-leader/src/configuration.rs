@@ -1,7 +1,10 @@
 //! Copies deployments, directives, the retention and the active version from the metadata group into
 //! a shard's own log, and sends the shard's recovery reports the other way.
 
-use std::{collections::BTreeMap, time::Duration};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    time::Duration,
+};
 
 use tailfold_dispatch::Dispatcher;
 use tailfold_protocol::{
@@ -9,7 +12,7 @@ use tailfold_protocol::{
     RequestId, Role, Timestamp,
     backup::Period,
     blob::{decode_reference, encode_reference},
-    cluster::ClusterMap,
+    cluster::{ApplicationList, ClusterMap},
     deployment::Deployment,
     legal_hold::LegalHolds,
     message::{Message, Request, Response},
@@ -71,6 +74,11 @@ pub struct ConfigurationSync {
     has_proposed_resumption: bool,
     /// The map version and the count of stored applications with which the directory was compared.
     compared_directory: (u64, usize),
+    /// The metadata group's last recovery when the directory was found to be a prefix of the map.
+    verified_directory: Option<Option<Timestamp>>,
+    /// The shard has every update of `compared_applications`, except in `outdated_apps`.
+    compared_applications: ApplicationList,
+    outdated_apps: BTreeSet<AppId>,
     /// The map version and the epoch at which there was nothing to install or to report.
     synchronized_versions: (u64, Option<Timestamp>),
     next_report_at: MonotonicTime,
@@ -237,15 +245,7 @@ impl ConfigurationSync {
             }
             return Some(self.deadline.max(self.next_report_at));
         }
-        let applications = (0..).map(AppId).zip(&map.applications);
-        let mut unstaged =
-            applications.filter(|(app, _)| !self.staged_deployments.contains_key(app));
-        let missing = unstaged.find_map(|(app, application)| {
-            let (deployment, directive) =
-                (state.get_latest_deployment(app), state.get_latest_directive(app));
-            (deployment < application.latest_deployment || directive < application.latest_directive)
-                .then_some((app, deployment, directive))
-        });
+        let missing = self.find_missing_update(map, state);
         let Some((app, deployment, directive)) = missing else {
             self.waiting_since = None;
             if self.staged_deployments.is_empty() {
@@ -265,6 +265,30 @@ impl ConfigurationSync {
             self.start_fetch(context, request);
         }
         Some(self.deadline)
+    }
+
+    /// Returns the first application that is not staged and lacks an update, with what it has.
+    fn find_missing_update(
+        &mut self,
+        map: &ClusterMap,
+        state: &ShardState,
+    ) -> Option<(AppId, DeploymentId, DirectiveId)> {
+        let earlier = std::mem::replace(&mut self.compared_applications, map.applications.clone());
+        self.outdated_apps.extend(map.applications.list_changes(&earlier).map(|(app, _)| app));
+        let mut start = AppId(0);
+        while let Some(&app) = self.outdated_apps.range(start..).next() {
+            start = app + 1;
+            let (deployment, directive) =
+                (state.get_latest_deployment(app), state.get_latest_directive(app));
+            if map.applications.get(app.0 as usize).is_none_or(|latest| {
+                deployment >= latest.latest_deployment && directive >= latest.latest_directive
+            }) {
+                self.outdated_apps.remove(&app);
+            } else if !self.staged_deployments.contains_key(&app) {
+                return Some((app, deployment, directive));
+            }
+        }
+        None
     }
 
     /// Restarts the timeouts while a large module from before format version 5 arrives.
@@ -294,14 +318,29 @@ impl ConfigurationSync {
         if std::mem::replace(&mut self.compared_directory, compared) == compared {
             return;
         }
-        let stored = map.applications.iter().take(context.stored_application_count);
-        let applications =
-            stored.map(|application| application.name.clone()).zip((0..).map(AppId)).collect();
-        let directory = Directory { shard_count: map.shards.len() as u32, applications };
+        let stored_count = map.applications.len().min(context.stored_application_count);
+        let known = &state.channels.outbox.get_directory().applications;
         // This node's map can be older than that of the previous leader.
-        if directory.applications.len() > state.channels.outbox.get_directory().applications.len() {
-            proposals.push_command(Command::SetDirectory { directory, map_version: map.version });
+        if stored_count <= known.len() {
+            return;
         }
+        let get_entry = |index: usize| (map.applications[index].name.clone(), AppId(index as u32));
+        // Only a recovery of the metadata group can give an id another name.
+        let recovered_at = map.recoveries.get(&GroupId::METADATA).copied();
+        let is_partial = state.active_version >= FormatVersion::V5
+            && !known.is_empty()
+            && (self.verified_directory == Some(recovered_at)
+                || (map.applications.iter().zip((0..known.len() as u32).map(AppId)))
+                    .all(|(application, app)| known.get(&application.name) == Some(&app)));
+        self.verified_directory = is_partial.then_some(recovered_at);
+        let applications =
+            (if is_partial { known.len() } else { 0 }..stored_count).map(get_entry).collect();
+        let directory = Directory { shard_count: map.shards.len() as u32, applications };
+        proposals.push_command(Command::SetDirectory {
+            is_partial,
+            directory,
+            map_version: map.version,
+        });
     }
 
     fn start_fetch(&mut self, context: &mut Context<'_>, request: MetadataRequest) {

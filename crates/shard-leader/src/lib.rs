@@ -35,9 +35,9 @@ mod waits;
 use std::sync::Arc;
 
 use tailfold_dispatch::DispatchConfig;
-use tailfold_flow_control::{ApplicationCharges, Isolation};
+use tailfold_flow_control::{ApplicationCharges, CHARGE_RESOLUTION_BYTES, Isolation};
 use tailfold_protocol::{
-    AppId, ConnectionId, GroupId, LogIndex, MonotonicTime, Timestamp,
+    ConnectionId, GroupId, LogIndex, MonotonicTime, Timestamp,
     cluster::ClusterMap,
     history::HistoryOrigin,
     memory::MemoryCharge,
@@ -49,9 +49,6 @@ use tailfold_shard_state::{ShardState, WorkloadTable, measure_entry};
 use tailfold_storage::{GroupStore, StorageError};
 
 use self::{leader::Leader, relay::Forwarder};
-
-/// Smaller changes are not worth a write to the counter that all lanes share.
-const CHARGE_RESOLUTION_BYTES: usize = 64 << 10;
 
 /// The [`Service`] of a shard.
 pub struct Shard {
@@ -98,16 +95,6 @@ impl Shard {
             dispatch_config,
             seed,
         })
-    }
-}
-
-fn update_charges<Sizes: Iterator<Item = (AppId, usize)>>(
-    charges: &mut ApplicationCharges,
-    list_sizes: impl Fn() -> Sizes,
-) {
-    let size_bytes: usize = list_sizes().map(|(_, size_bytes)| size_bytes).sum();
-    if charges.get_size_bytes().abs_diff(size_bytes) >= CHARGE_RESOLUTION_BYTES {
-        charges.set_sizes(list_sizes().collect());
     }
 }
 
@@ -254,11 +241,11 @@ impl Service for Shard {
 
     fn poll_background(&mut self, context: &mut Context<'_>) -> Option<MonotonicTime> {
         let (state, leader) = (&self.state, &self.leader);
-        update_charges(&mut self.table_charges, || state.list_table_sizes());
-        update_charges(&mut self.buffer_charges, || {
-            let queued = leader.iter().flat_map(Leader::list_queued_sizes);
-            let stored = state.producers.list_sizes().chain(state.kafka.groups.list_sizes());
-            state.channels.outbox.list_sizes().chain(stored).chain(queued)
+        self.table_charges.update_total(state.get_table_bytes(), || state.list_table_sizes());
+        let list_queued = || leader.iter().flat_map(Leader::list_queued_sizes);
+        let queued_bytes: usize = list_queued().map(|(_, size_bytes)| size_bytes).sum();
+        self.buffer_charges.update_total(state.get_buffer_bytes() + queued_bytes, || {
+            state.list_buffer_sizes().chain(list_queued())
         });
         let shared_bytes = self.store.get_buffered_bytes()
             + state.channels.delivered.get_size_bytes()

@@ -1,6 +1,6 @@
 //! Queues a shard's due timers, as far as each application has credit for them.
 //!
-//! Only the earliest deadline of each application is examined, so pending timers cost no time.
+//! Only the due applications and the next deadline are examined, so pending timers cost no time.
 
 use std::{
     collections::{BTreeMap, VecDeque},
@@ -42,7 +42,7 @@ impl TimerScheduler {
             return Some(now + RETRY_INTERVAL);
         };
         // A due timer needs no wake time: the entry that applies a batch or returns credit causes a poll.
-        let wake_times = state.list_unheld_deadlines().filter_map(|(app, deadline)| {
+        let mut wake_times = state.list_unheld_deadlines().filter_map(|(app, deadline)| {
             if deadline > time {
                 return Some(now + deadline.duration_since(time).min(MAX_WAIT));
             }
@@ -62,7 +62,7 @@ impl TimerScheduler {
             }
             None
         });
-        wake_times.min()
+        wake_times.next()
     }
 
     pub fn record_applied_batch(&mut self, app: AppId) {

@@ -178,6 +178,8 @@ impl ShardState {
                         let app_count = self.deployments.len().max(app.0 as usize + 1);
                         self.deployments.resize_with(app_count, Vec::new);
                         store.put_blob(deployment.module_hash, module);
+                        self.workloads.include_applications(app_count);
+                        self.installed_deployments.push((app, deployment.id));
                         self.deployments[app.0 as usize].push(deployment);
                         self.start_review(app, observer);
                     }
@@ -227,9 +229,9 @@ impl ShardState {
                     ));
                 }
                 Command::RemoveMessages { receipts, .. } => self.apply_receipts(receipts),
-                Command::SetDirectory { directory, .. } => {
+                Command::SetDirectory { directory, is_partial, .. } => {
                     let chunks = &mut self.workloads.effect_rows.messages;
-                    self.channels.outbox.set_directory(chunks, directory, self.time);
+                    self.channels.outbox.set_directory(chunks, (directory, is_partial), self.time);
                 }
                 // The horizon can have been extended since the leader's search.
                 Command::ExpireOutputs { horizon_start, .. }

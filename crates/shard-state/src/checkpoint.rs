@@ -53,10 +53,12 @@ impl ShardState {
     ) -> Result<Self, DecodeError> {
         workloads.load_error.clone().map_or(Ok(()), Err)?;
         let version = read_version_marker(&mut bytes)?;
-        Ok(match version {
+        let mut state = match version {
             FormatVersion::V1 => decode_value_in::<CheckpointV1>(version, bytes)?.into(),
             _ => Self { workloads, ..decode_value_in(version, bytes)? },
-        })
+        };
+        state.build_indexes();
+        Ok(state)
     }
 }
 

@@ -128,6 +128,9 @@ pub enum Command {
     },
     /// `directory` has the applications of the cluster map `map_version`.
     SetDirectory {
+        /// Whether `directory` has only the added applications.
+        #[serde(default, with = "tailfold_protocol::version::since_v5")]
+        is_partial: bool,
         directory: Directory,
         map_version: u64,
     },

@@ -28,6 +28,7 @@ mod output_times;
 mod prediction;
 mod producers;
 mod restore;
+mod size_table;
 mod state;
 #[cfg(any(test, feature = "testing"))]
 pub mod testing;
@@ -46,6 +47,7 @@ pub use self::{
     input_digests::MAX_DIGEST_COUNT,
     keys::{FileSearch, FoundKeys, KeyLookup, fingerprint_key, fingerprint_workload},
     legal_holds::HoldUpdate,
+    lineage::restrict_position,
     logged_step::{LoggedStep, shorten_steps},
     prediction::SpeculativeInputs,
     state::ShardState,

@@ -61,7 +61,7 @@ pub struct OutputRange {
 }
 
 /// Omits what a gateway of the release of `active_version` could not parse in a cursor.
-pub(crate) fn restrict_position(
+pub fn restrict_position(
     position: OutputPosition,
     active_version: FormatVersion,
 ) -> OutputPosition {

@@ -37,7 +37,7 @@ pub struct Producers {
     pub(crate) skipped_ids: VecDeque<Range<ProducerId>>,
     /// The size of each application's results after the last expiry. No rule depends on it.
     #[serde(skip)]
-    pub(crate) result_sizes: BTreeMap<AppId, usize>,
+    pub(crate) result_sizes: crate::size_table::SizeTable<AppId>,
 }
 
 #[derive(Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -139,7 +139,7 @@ impl Producers {
                 let is_excessive = session.app.is_some_and(|app| sizes[&app] > MAX_RESULT_BYTES);
                 session.is_active(time) && !(is_excessive && session.last_active_at <= recent_time)
             });
-            self.result_sizes = self.measure_results();
+            self.result_sizes = self.measure_results().into();
         }
     }
 
@@ -156,7 +156,7 @@ impl Producers {
 
     /// Returns the memory of each application's results, up to a minute ago.
     pub fn list_sizes(&self) -> impl Iterator<Item = (AppId, usize)> {
-        self.result_sizes.iter().map(|(app, size_bytes)| (*app, *size_bytes))
+        self.result_sizes.list_sizes()
     }
 
     fn find_session(&self, append: &Append) -> Option<&ProducerSession> {

@@ -81,12 +81,12 @@ impl ShardState {
         }
     }
 
-    /// Returns each application's earliest deadline, unless a restore's pause or an import holds that timer.
+    /// Returns each application's earliest deadline in ascending order, unless a restore's pause or an
+    /// import holds that timer.
     pub fn list_unheld_deadlines(&self) -> impl Iterator<Item = (AppId, Timestamp)> {
         let deadlines = self.workloads.effect_rows.timers.list_next_deadlines();
-        deadlines.filter(|(app, deadline)| {
-            *deadline <= self.get_timer_cutoff(*deadline) && !self.is_import_open(*app)
-        })
+        (deadlines.take_while(|(_, deadline)| *deadline <= self.get_timer_cutoff(*deadline)))
+            .filter(|(app, _)| !self.is_import_open(*app))
     }
 
     /// Counts a step of `app` that has sent messages, or an input that `app` can process.

@@ -1,6 +1,9 @@
 //! A shard's replicated state, apart from the records in its store.
 
-use std::{collections::BTreeMap, ops::Range};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    ops::Range,
+};
 
 use serde::{Deserialize, Serialize};
 use tailfold_protocol::{
@@ -43,6 +46,9 @@ pub struct ShardState {
     pub retention_map_version: u64,
     /// By application id, then by deployment id minus 1.
     pub deployments: Vec<Vec<Deployment>>,
+    /// Each of `deployments`, with later installations at the end. It differs between replicas.
+    #[serde(skip)]
+    pub installed_deployments: Vec<(AppId, DeploymentId)>,
     pub placement: Placement,
     pub next_output_sequence: OutputSequence,
     pub history: Lineage,
@@ -56,6 +62,9 @@ pub struct ShardState {
     pub active_version: FormatVersion,
     /// By application id. An application without an entry has the default.
     pub applications: Vec<ApplicationControl>,
+    /// The applications that have a review cursor.
+    #[serde(skip)]
+    pub(crate) pending_reviews: BTreeSet<AppId>,
     pub channels: Channels,
     /// The pause in which a restored cluster starts.
     #[serde(default, with = "tailfold_protocol::version::since_v3")]
@@ -219,6 +228,35 @@ impl ShardState {
     pub fn list_table_sizes(&self) -> impl Iterator<Item = (AppId, usize)> {
         let timers = &self.workloads.effect_rows.timers;
         self.workloads.list_sizes().chain(timers.list_sizes()).chain(self.kafka.list_sizes())
+    }
+
+    /// Returns the sum of [`Self::list_table_sizes`].
+    pub fn get_table_bytes(&self) -> usize {
+        let timer_bytes = self.workloads.effect_rows.timers.get_size_bytes();
+        self.workloads.get_size_bytes() + timer_bytes + self.kafka.stream_bytes
+    }
+
+    /// Returns the memory of each application's messages, append results and Kafka groups.
+    pub fn list_buffer_sizes(&self) -> impl Iterator<Item = (AppId, usize)> {
+        let stored = self.producers.list_sizes().chain(self.kafka.groups.list_sizes());
+        self.channels.outbox.list_sizes().chain(stored)
+    }
+
+    /// Returns the sum of [`Self::list_buffer_sizes`].
+    pub fn get_buffer_bytes(&self) -> usize {
+        let result_bytes = self.producers.result_sizes.get_total_bytes();
+        self.channels.outbox.get_size_bytes() + result_bytes + self.kafka.groups.get_size_bytes()
+    }
+
+    /// Derives the fields that a checkpoint does not hold.
+    pub(crate) fn build_indexes(&mut self) {
+        for (app, deployments) in (0..).map(AppId).zip(&self.deployments) {
+            let ids = (1..=deployments.len() as u32).map(DeploymentId);
+            self.installed_deployments.extend(ids.map(|id| (app, id)));
+        }
+        (0..self.applications.len() as u32).for_each(|id| self.index_review(AppId(id)));
+        self.workloads.include_applications(self.deployments.len());
+        self.kafka.measure_streams();
     }
 
     /// Returns why `app` cannot have another workload.

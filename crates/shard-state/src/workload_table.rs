@@ -17,10 +17,14 @@ use tailfold_protocol::{
 use crate::{
     control::IncidentIndex,
     effects::EffectRows,
+    size_table::SizeTable,
     workload::{SnapshotState, Workload},
 };
 
 const WORKLOADS_PER_PAGE: usize = 512;
+/// The index by key, the store's tails, and their copies during a merge.
+const EXTERNAL_BYTES: usize = 176;
+const ROW_BYTES: usize = size_of::<Workload>() + size_of::<SnapshotState>() + EXTERNAL_BYTES;
 const KEY_INDEX_PART_COUNT: usize = 256;
 /// A smaller index has one part, which occupies a third of the cache lines.
 const MIN_DIVIDED_INDEX_LEN: usize = 8192;
@@ -52,8 +56,10 @@ pub struct WorkloadTable {
     key_index: Vec<HashTable<KeyEntry>>,
     /// Random for each process. The index is never iterated, so the seed has no visible effect.
     key_hasher: foldhash::quality::RandomState,
-    /// The number of each application's workloads, and the size of their keys.
-    application_counts: BTreeMap<AppId, (u64, usize)>,
+    application_counts: BTreeMap<AppId, u64>,
+    /// The same for each installed application, by application id.
+    workload_counts: Vec<u64>,
+    sizes: SizeTable<AppId>,
     pub incidents: IncidentIndex,
     /// The workloads' timers and messages, which a checkpoint stores with them.
     pub effect_rows: EffectRows,
@@ -64,7 +70,7 @@ pub struct WorkloadTable {
 
 impl Default for WorkloadTable {
     fn default() -> Self {
-        let (pages, len, key_hasher, application_counts, changed) = Default::default();
+        let (pages, len, key_hasher, workload_counts, changed) = Default::default();
         let key_index = vec![HashTable::new()];
         Self {
             incidents: IncidentIndex::default(),
@@ -73,7 +79,9 @@ impl Default for WorkloadTable {
             len,
             key_index,
             key_hasher,
-            application_counts,
+            application_counts: BTreeMap::new(),
+            workload_counts,
+            sizes: SizeTable::default(),
             changed,
             load_error: None,
         }
@@ -101,19 +109,31 @@ impl WorkloadTable {
 
     /// Returns the memory that each application's workloads take in this table and in the store.
     pub fn list_sizes(&self) -> impl Iterator<Item = (AppId, usize)> {
-        /// The index by key, the store's tails, and their copies during a merge.
-        const EXTERNAL_BYTES: usize = 176;
-        let row_bytes = size_of::<Workload>() + size_of::<SnapshotState>() + EXTERNAL_BYTES;
-        (self.application_counts.iter())
-            .map(move |(app, (count, key_bytes))| (*app, *count as usize * row_bytes + key_bytes))
+        self.sizes.list_sizes()
+    }
+
+    /// Returns the sum of [`Self::list_sizes`].
+    pub fn get_size_bytes(&self) -> usize {
+        self.sizes.get_total_bytes()
     }
 
     pub fn get_largest_application_count(&self) -> u64 {
-        self.application_counts.values().map(|(count, _)| *count).max().unwrap_or(0)
+        self.application_counts.values().copied().max().unwrap_or(0)
     }
 
     pub fn count_workloads(&self, app: AppId) -> u64 {
-        self.application_counts.get(&app).map_or(0, |(count, _)| *count)
+        self.application_counts.get(&app).copied().unwrap_or(0)
+    }
+
+    /// Returns the number of workloads of each installed application, by application id.
+    pub fn get_workload_counts(&self) -> &[u64] {
+        &self.workload_counts
+    }
+
+    pub(crate) fn include_applications(&mut self, app_count: usize) {
+        for id in self.workload_counts.len()..app_count {
+            self.workload_counts.push(self.count_workloads(AppId(id as u32)));
+        }
     }
 
     #[inline]
@@ -217,8 +237,11 @@ impl WorkloadTable {
             entries.for_each(|entry| self.insert_key(entry));
         }
         self.insert_key(KeyEntry { hash: self.hash_key(workload.app, &workload.key), index });
-        let (count, key_bytes) = self.application_counts.entry(workload.app).or_default();
-        (*count, *key_bytes) = (*count + 1, *key_bytes + workload.key.len());
+        *self.application_counts.entry(workload.app).or_default() += 1;
+        if let Some(count) = self.workload_counts.get_mut(workload.app.0 as usize) {
+            *count += 1;
+        }
+        self.sizes.add_bytes(workload.app, ROW_BYTES + workload.key.len());
         self.incidents.insert_workload(index, &workload);
         if let Some(timers) = &workload.timers {
             let table = &mut self.effect_rows.timers;

@@ -8,7 +8,8 @@ mod table;
 use std::collections::BTreeMap;
 
 use tailfold_protocol::{
-    AppId, ConnectionId, Digest, Error, MonotonicTime, RequestId, Term, WorkloadIndex,
+    AppId, ConnectionId, DeploymentId, Digest, Error, MonotonicTime, RequestId, Term,
+    WorkloadIndex,
     agent::{AgentMessage, Notice},
     machine::{JobClass, Network},
     message::Response,
@@ -52,6 +53,8 @@ pub struct Shard {
     shard_load: ShardLoad,
     catalog: Catalog,
     preloader: Preloader,
+    /// The latest programs of the applications before this one were found loaded.
+    first_unloaded_app: AppId,
 }
 
 impl Shard {
@@ -70,6 +73,7 @@ impl Shard {
             shard_load: ShardLoad::default(),
             catalog,
             preloader: Preloader::default(),
+            first_unloaded_app: AppId(0),
         }
     }
 
@@ -98,6 +102,7 @@ impl Shard {
             scope.host.cancel_refolds(scope.port.shard);
             slots.iter_mut().for_each(|slot| slot.detach_leader(&mut scope));
             self.preloader.remove_upcoming_deployments(&mut self.catalog);
+            self.first_unloaded_app = AppId(0);
         }
     }
 
@@ -141,12 +146,15 @@ impl Shard {
                     let (id, key) = (deployment.id, deployment.compute_program_key());
                     self.catalog.insert((app, id), (deployment, key));
                     self.preloader.add_deployment(app, id);
+                    self.first_unloaded_app = self.first_unloaded_app.min(app);
                 }
+                environment.host.is_eviction_due = true;
             }
             AgentMessage::UpcomingDeployment { app, deployment } if is_main => {
                 let (id, key) = (deployment.id, deployment.compute_program_key());
                 self.catalog.insert((app, id), (*deployment, key));
                 self.preloader.add_upcoming_deployment(app, id);
+                self.first_unloaded_app = self.first_unloaded_app.min(app);
             }
             AgentMessage::DeltasEnabled if is_main => scope.port.are_deltas_enabled = true,
             AgentMessage::UploadGrant { app } if is_main => scope.uploader.record_grant(app),
@@ -332,18 +340,26 @@ impl Shard {
         false
     }
 
-    /// Lists the program key of each application's latest deployment.
-    pub fn list_latest_programs(&self) -> impl Iterator<Item = &Digest> {
-        let latest = (self.catalog.iter())
-            .filter(|((app, id), _)| !self.catalog.contains_key(&(*app, *id + 1)));
-        latest.map(|(_, (_, key))| key)
+    /// Returns whether `host` has the program of each application's latest deployment.
+    pub fn has_loaded_latest_programs(&mut self, host: &Host) -> bool {
+        for (&(app, id), (_, key)) in
+            self.catalog.range((self.first_unloaded_app, DeploymentId(0))..)
+        {
+            self.first_unloaded_app = app;
+            if !self.catalog.contains_key(&(app, id + 1)) && !host.has_loaded_module(key) {
+                return false;
+            }
+        }
+        true
     }
 
-    /// Returns whether `key` identifies one of an application's two latest deployments.
-    pub fn is_recent_deployment(&self, key: &Digest) -> bool {
-        (self.catalog.iter()).any(|((app, id), (_, other))| {
-            other == key && !self.catalog.contains_key(&(*app, *id + 2))
-        })
+    /// Lists the program keys of each application's two latest deployments.
+    pub fn list_recent_programs(&self) -> impl Iterator<Item = &Digest> {
+        let recent = self
+            .catalog
+            .iter()
+            .filter(|((app, id), _)| !self.catalog.contains_key(&(*app, *id + 2)));
+        recent.map(|(_, (_, key))| key)
     }
 
     pub fn inspect_instance(&mut self, workload: WorkloadIndex) -> Option<(Position, Digest)> {

@@ -81,6 +81,10 @@ pub struct Cluster {
     pub wires: Wires,
     /// The offset of each answered live query, or `None` for one that timed out.
     pub query_offsets: Vec<Option<u64>>,
+    /// The subscription responses without outputs.
+    pub empty_batch_count: usize,
+    /// The number of subscriptions that each idle position has excluded.
+    pub idle_exclusion_counts: Vec<usize>,
     pub log: LogNode,
     agent_config: AgentConfig,
     connection: ConnectionId,
@@ -144,6 +148,7 @@ impl Cluster {
                     latest_deployment: DeploymentId(0),
                     ..Application::default()
                 })
+                .to_vec()
                 .into(),
             ..ClusterMap::new(1, 1, Retention::default())
         };
@@ -157,6 +162,8 @@ impl Cluster {
             connection: NodeNetwork { node: CLIENT, wires: &mut wires }.connect(&target),
             wires,
             query_offsets: Vec::new(),
+            empty_batch_count: 0,
+            idle_exclusion_counts: Vec::new(),
             log: LogNode::new(map, dispatch_config),
             agent_config,
             producer: ProducerId(0),
@@ -308,13 +315,21 @@ impl Cluster {
     }
 
     fn subscribe(&mut self, app: AppId) {
+        self.send_subscription(app, String::new(), u32::MAX);
+    }
+
+    pub fn subscribe_to_prefix(&mut self, key_prefix: String, credit_bytes: u32) {
+        self.send_subscription(APP, key_prefix, credit_bytes);
+    }
+
+    fn send_subscription(&mut self, app: AppId, key_prefix: String, credit_bytes: u32) {
         let start = SubscriptionStart::At(self.next_output);
         self.send_request(ShardRequest::Subscribe {
             includes_imported: false,
             app,
-            key_prefix: String::new(),
+            key_prefix,
             start,
-            credit_bytes: u32::MAX,
+            credit_bytes,
         });
     }
 
@@ -489,6 +504,10 @@ impl Cluster {
                     self.model.check_output(self.now.monotonic, &output.unwrap())
                 });
                 self.next_output = next_sequence;
+                self.empty_batch_count += usize::from(outputs.is_empty());
+            }
+            Ok(Response::Shard(ShardResponse::IdlePosition { excluded, .. })) => {
+                self.idle_exclusion_counts.push(excluded.len());
             }
             Ok(Response::Shard(ShardResponse::Appended(_))) => {
                 self.sequence += 1;

@@ -4,6 +4,7 @@ mod abandoned_receivers;
 mod cluster;
 mod deltas;
 mod held_senders;
+mod idle_subscriptions;
 mod input_digests;
 mod isolation;
 mod live_queries;

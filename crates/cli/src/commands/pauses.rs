@@ -95,7 +95,7 @@ struct ClusterConfirmation {
 /// Names the applications whose inputs or messages the drain has not waited for.
 async fn note_undrained_work(client: &Client) -> anyhow::Result<()> {
     let map = client.fetch_cluster_map().await?;
-    for (app, application) in (0..).map(AppId).zip(&map.applications) {
+    for (app, application) in (0..).map(AppId).zip(map.applications.iter()) {
         let status = match client.describe_application(app).await {
             Err(Error::UnknownApplication(_)) => continue,
             status => status?,

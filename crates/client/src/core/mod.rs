@@ -6,6 +6,7 @@
 mod batch;
 mod clock;
 mod context;
+mod idle_positions;
 mod producer;
 mod producers;
 mod requests;
@@ -27,7 +28,7 @@ use tailfold_protocol::{
     machine::{Event, Network, StateMachine},
     message::{Message, Request, Response},
     metadata::MetadataResponse,
-    shard::ShardRequest,
+    shard::{ShardRequest, ShardResponse},
     time::select_earliest,
     wait::{BATCH_REPORT_INTERVAL, BatchWait},
 };
@@ -206,6 +207,7 @@ impl ClientCore {
 impl StateMachine for ClientCore {
     fn handle_event(&mut self, now: Now, event: Event, network: &mut dyn Network) {
         let now = self.clock.read_time(now);
+        let event = self.router.decode_event(event, network);
         let Event::Message { connection, message: Message::Response { id, result }, .. } = event
         else {
             return self.router.handle_event(now, event, network);
@@ -225,6 +227,15 @@ impl StateMachine for ClientCore {
         let owner = Owner::from_request_id(id);
         if let Owner::Subscription(shard) = owner {
             self.subscriptions.record_response(shard, &result);
+            if let Ok(Response::Shard(ShardResponse::IdlePosition { position, excluded })) = result
+            {
+                return self.subscriptions.handle_idle_position(
+                    shard,
+                    (connection, id),
+                    position,
+                    excluded,
+                );
+            }
         }
         match owner {
             Owner::Request => self.requests.handle_response(context, id, result),

@@ -14,6 +14,7 @@ use tailfold_protocol::{
     access::Token,
     cluster::{ClusterMap, KnownPlacements, MapRank},
     machine::{Event, Network, Target},
+    map_update::MapBase,
     message::Message,
     time::select_earliest,
 };
@@ -51,6 +52,7 @@ struct Link {
     reconnect_delay: Duration,
     /// Why the last connection ended. Cleared by the first message on a later one.
     failure: Option<String>,
+    received_map: MapBase,
 }
 
 impl Link {
@@ -143,6 +145,7 @@ impl Router {
         if is_newer {
             if (&map.shards, &map.metadata_group) != (&current.shards, &current.metadata_group) {
                 (self.placement_rank, self.has_unsent_placements) = (map.get_rank(), true);
+                self.has_route_changed = true;
             }
             self.cluster_map = map;
             (self.is_map_received, self.has_map_update) = (true, true);
@@ -303,6 +306,24 @@ impl Router {
         Error::Unavailable(causes.join("; "))
     }
 
+    /// Replaces a map update by the message that it stands for, and returns other events unchanged.
+    pub(super) fn decode_event(&mut self, event: Event, network: &mut dyn Network) -> Event {
+        let Event::Message { connection, peer, message: Message::MapUpdate(update) } = event else {
+            return event;
+        };
+        let link = self.links.values_mut().find(|link| link.connection == Some(connection));
+        match link.and_then(|link| link.received_map.decode_update(connection, *update)) {
+            Some(message) => Event::Message { connection, peer, message },
+            None => {
+                network.close(connection);
+                Event::Disconnected {
+                    connection,
+                    reason: format!("{peer} sent an invalid map update"),
+                }
+            }
+        }
+    }
+
     pub(super) fn handle_event(
         &mut self,
         now: MonotonicTime,
@@ -317,7 +338,9 @@ impl Router {
         else {
             return;
         };
-        self.has_route_changed = true;
+        // A route change visits every request and subscription, and most maps change no route.
+        self.has_route_changed |=
+            !matches!(event, Event::Message { message: Message::ClusterMap(_), .. });
         match event {
             Event::Connected { .. } => {
                 link.is_established = true;
@@ -411,6 +434,7 @@ impl Router {
                     reconnect_time: MonotonicTime(0),
                     reconnect_delay: MIN_RECONNECT_DELAY,
                     failure: None,
+                    received_map: MapBase::default(),
                 });
             }
         }

@@ -5,10 +5,13 @@
 //! - Only responses to the latest `Subscribe` request reach the sink, so no output repeats.
 //! - The sink receives at most the granted credit plus one batch for each `Subscribe` request.
 
-use std::{collections::BTreeMap, time::Duration};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    time::Duration,
+};
 
 use tailfold_protocol::{
-    AppId, Error, GroupId, MonotonicTime, OutputSequence, RequestId,
+    AppId, ConnectionId, Error, GroupId, MonotonicTime, OutputSequence, RequestId,
     history::{BranchId, Epoch, OutputPosition},
     message::{Request, Response},
     records::KeyedOutputBatch,
@@ -19,11 +22,17 @@ use tailfold_protocol::{
 use super::{
     compute_backoff,
     context::{Context, Owner, build_request},
+    idle_positions::IdlePosition,
     is_transient,
     router::{Destination, ROUTE_RETRY_INTERVAL},
     shard_probes::ShardProbes,
 };
 use crate::error::describe_wrong_response;
+
+/// A sweep passes the idle positions to the sinks in at most `SWEEP_SLICE_COUNT` slices, or 5 s.
+const SWEEP_SLICE_INTERVAL: Duration = Duration::from_millis(20);
+const SWEEP_SLICE_COUNT: usize = 250;
+const MIN_STREAMS_PER_SLICE: usize = 64;
 
 /// Identifies a subscription within one core. The caller chooses it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -69,6 +78,8 @@ struct Stream {
     /// The part of `credit_bytes` that the leader does not know.
     unsent_credit_bytes: u32,
     request: Option<(Destination, RequestId)>,
+    /// That of the response from which `subscription.start` is.
+    response_number: u64,
     /// Set until the current request has a response.
     deadline: Option<MonotonicTime>,
     /// Set from a failed read of the next outputs until the position advances. A leader accepts
@@ -81,6 +92,39 @@ struct Stream {
 }
 
 impl Stream {
+    /// Advances the stream to its shard's idle position, if that covers it.
+    fn adopt_idle_position(&mut self, positions: &BTreeMap<GroupId, IdlePosition>) {
+        let shard = self.subscription.shard;
+        if let Some((destination, request)) = self.request.filter(|_| self.deadline.is_none())
+            && let Some(idle) = positions.get(&shard)
+            && idle.covers_request((destination.connection, request), self.response_number)
+        {
+            self.response_number = idle.response_number;
+            self.advance_position(KeyedOutputBatch::default(), idle.position.clone());
+        }
+    }
+
+    /// Passes `outputs`, which precede `position`, to the sink.
+    fn advance_position(&mut self, outputs: KeyedOutputBatch, position: OutputPosition) {
+        self.credit_bytes -= outputs.get_size_bytes() as i64;
+        let start = position.clone().into();
+        if self.subscription.start != start {
+            (self.subscription.start, self.read_deadline) = (start, None);
+        }
+        if self.read_deadline.is_none() {
+            (self.failure_count, self.last_error) = (0, None);
+        }
+        let (shard, OutputPosition { sequence, history, epochs }) =
+            (self.subscription.shard, position);
+        (self.subscription.sink)(Ok(OutputChunk {
+            shard,
+            outputs,
+            next_sequence: sequence,
+            history,
+            epochs,
+        }));
+    }
+
     fn send_to_leader(&self, context: &mut Context<'_>, request: ShardRequest) {
         if let Some((destination, _)) = self.request {
             let mut message = build_request(self.subscription.shard, Request::Shard(request));
@@ -125,6 +169,15 @@ pub(super) struct Subscriptions {
     timeout: Duration,
     streams: BTreeMap<SubscriptionId, Stream>,
     by_request: RequestIndex,
+    by_shard: BTreeMap<GroupId, BTreeSet<SubscriptionId>>,
+    /// Includes every stream without an accepted request. Only a route change affects the others.
+    unsettled: BTreeSet<SubscriptionId>,
+    idle_positions: BTreeMap<GroupId, IdlePosition>,
+    response_count: u64,
+    /// The streams that the sweep has yet to visit, from `sweep_cursor` and around.
+    unswept_count: usize,
+    sweep_cursor: SubscriptionId,
+    next_slice_at: MonotonicTime,
     credited: Vec<SubscriptionId>,
     cancelled: Vec<Stream>,
     next_check: Option<MonotonicTime>,
@@ -134,11 +187,29 @@ pub(super) struct Subscriptions {
 impl Subscriptions {
     pub(super) fn new(timeout: Duration) -> Self {
         let (streams, by_request, credited, cancelled, next_check, probes) = Default::default();
-        Self { timeout, streams, by_request, credited, cancelled, next_check, probes }
+        Self {
+            timeout,
+            streams,
+            by_request,
+            by_shard: BTreeMap::new(),
+            unsettled: BTreeSet::new(),
+            idle_positions: BTreeMap::new(),
+            response_count: 0,
+            unswept_count: 0,
+            sweep_cursor: SubscriptionId(0),
+            next_slice_at: MonotonicTime(0),
+            credited,
+            cancelled,
+            next_check,
+            probes,
+        }
     }
 
     pub(super) fn subscribe(&mut self, id: SubscriptionId, subscription: ShardSubscription) {
+        self.unsubscribe(id);
+        self.by_shard.entry(subscription.shard).or_default().insert(id);
         let stream = Stream {
+            response_number: 0,
             credit_bytes: subscription.credit_bytes.into(),
             subscription,
             unsent_credit_bytes: 0,
@@ -149,7 +220,8 @@ impl Subscriptions {
             failure_count: 0,
             last_error: None,
         };
-        self.cancelled.extend(self.streams.insert(id, stream));
+        self.streams.insert(id, stream);
+        self.unsettled.insert(id);
         self.next_check = Some(MonotonicTime(0));
     }
 
@@ -162,7 +234,59 @@ impl Subscriptions {
     }
 
     pub(super) fn unsubscribe(&mut self, id: SubscriptionId) {
-        self.cancelled.extend(self.streams.remove(&id));
+        let stream = self.remove_stream(id);
+        self.cancelled.extend(stream);
+    }
+
+    fn remove_stream(&mut self, id: SubscriptionId) -> Option<Stream> {
+        let stream = self.streams.remove(&id)?;
+        self.by_shard.entry(stream.subscription.shard).or_default().remove(&id);
+        Some(stream)
+    }
+
+    pub(super) fn handle_idle_position(
+        &mut self,
+        shard: GroupId,
+        (connection, first_request): (ConnectionId, RequestId),
+        position: OutputPosition,
+        excluded: Vec<RequestId>,
+    ) {
+        // The previous position is the latest one that covers these streams.
+        for id in excluded.iter().filter_map(|request| self.by_request.get(request)) {
+            if let Some(stream) = self.streams.get_mut(id) {
+                stream.adopt_idle_position(&self.idle_positions);
+            }
+        }
+        self.response_count += 1;
+        let (response_number, excluded_requests) =
+            (self.response_count, excluded.into_iter().collect());
+        let idle = IdlePosition {
+            connection,
+            response_number,
+            first_request,
+            excluded_requests,
+            position,
+        };
+        self.idle_positions.insert(shard, idle);
+        self.unswept_count = self.streams.len();
+    }
+
+    /// Passes the idle positions to the sinks of one slice of the streams.
+    fn sweep_slice(&mut self, now: MonotonicTime) {
+        let count = (self.streams.len().div_ceil(SWEEP_SLICE_COUNT).max(MIN_STREAMS_PER_SLICE))
+            .min(self.unswept_count);
+        (self.unswept_count, self.next_slice_at) =
+            (self.unswept_count - count, now + SWEEP_SLICE_INTERVAL);
+        for _ in 0..count {
+            if self.streams.range(self.sweep_cursor..).next().is_none() {
+                self.sweep_cursor = SubscriptionId(0);
+            }
+            let Some((id, stream)) = self.streams.range_mut(self.sweep_cursor..).next() else {
+                return;
+            };
+            self.sweep_cursor = SubscriptionId(id.0.wrapping_add(1));
+            stream.adopt_idle_position(&self.idle_positions);
+        }
     }
 
     pub(super) fn is_current(&self, request_id: RequestId) -> bool {
@@ -179,14 +303,20 @@ impl Subscriptions {
     /// Ends the requests at the shards that have not answered a probe. They are then sent again, and
     /// fail at their deadline.
     fn probe_shards(&mut self, context: &mut Context<'_>) {
-        let accepted = self.streams.values().filter(|stream| stream.deadline.is_none());
-        let accepted =
-            accepted.filter_map(|stream| Some((&stream.subscription, stream.request?.0)));
-        let failed_shards = self.probes.run_round(context, accepted);
-        for stream in self.streams.values_mut() {
-            if stream.deadline.is_none() && failed_shards.contains(&stream.subscription.shard) {
-                stream.cancel_request(context, &mut self.by_request);
-                self.next_check = Some(context.now);
+        let accepted = self.by_shard.values().filter_map(|ids| {
+            let streams = ids.iter().map(|id| &self.streams[id]);
+            let mut accepted = streams.filter(|stream| stream.deadline.is_none());
+            accepted.find_map(|stream| Some((&stream.subscription, stream.request?.0)))
+        });
+        for shard in self.probes.run_round(context, accepted) {
+            for id in &self.by_shard[&shard] {
+                let stream = self.streams.get_mut(id).expect("by_shard lists existing streams");
+                if stream.deadline.is_none() {
+                    stream.adopt_idle_position(&self.idle_positions);
+                    stream.cancel_request(context, &mut self.by_request);
+                    self.unsettled.insert(*id);
+                    self.next_check = Some(context.now);
+                }
             }
         }
     }
@@ -207,30 +337,20 @@ impl Subscriptions {
                 history,
                 epochs,
             })) => {
-                stream.credit_bytes -= outputs.get_size_bytes() as i64;
-                let start =
-                    OutputPosition { sequence: next_sequence, history, epochs: epochs.clone() }
-                        .into();
-                if stream.subscription.start != start {
-                    (stream.subscription.start, stream.read_deadline) = (start, None);
-                }
-                if stream.read_deadline.is_none() {
-                    (stream.failure_count, stream.last_error) = (0, None);
-                }
+                self.response_count += 1;
+                stream.response_number = self.response_count;
                 if stream.deadline.take().is_some() {
                     self.credited.push(id);
                 }
-                return (stream.subscription.sink)(Ok(OutputChunk {
-                    shard,
+                return stream.advance_position(
                     outputs,
-                    next_sequence,
-                    history,
-                    epochs,
-                }));
+                    OutputPosition { sequence: next_sequence, history, epochs },
+                );
             }
             Ok(_) => describe_wrong_response("Subscription"),
             Err(error) => error,
         };
+        stream.adopt_idle_position(&self.idle_positions);
         self.by_request.remove(&request_id);
         if let Some((destination, _)) = stream.request.take() {
             context.router.report_failure(shard, destination, Some(&error));
@@ -243,10 +363,11 @@ impl Subscriptions {
             stream.retry_time = context.now + compute_backoff(stream.failure_count);
             stream.failure_count += 1;
             stream.last_error = Some(error);
+            self.unsettled.insert(id);
             self.next_check = Some(context.now);
         } else {
             (stream.subscription.sink)(Err(error));
-            self.streams.remove(&id);
+            self.remove_stream(id);
         }
     }
 
@@ -260,6 +381,12 @@ impl Subscriptions {
         }
         if context.now >= self.probes.get_next_round() {
             self.probe_shards(context);
+        }
+        if self.unswept_count > 0 && context.now >= self.next_slice_at {
+            self.sweep_slice(context.now);
+        }
+        if has_route_changed {
+            self.unsettled = self.streams.keys().copied().collect();
         }
         if has_route_changed || self.next_check.is_some_and(|time| time <= context.now) {
             self.check_streams(context);
@@ -279,14 +406,17 @@ impl Subscriptions {
             }
         }
         let next_round = (!self.streams.is_empty()).then(|| self.probes.get_next_round());
-        select_earliest(self.next_check, next_round)
+        let next_slice = (self.unswept_count > 0).then_some(self.next_slice_at);
+        [self.next_check, next_round, next_slice].into_iter().flatten().min()
     }
 
     /// Subscribes each stream that has no request at the current leader.
     fn check_streams(&mut self, context: &mut Context<'_>) {
         let now = context.now;
         self.next_check = None;
-        self.streams.retain(|id, stream| {
+        let mut expired = Vec::new();
+        self.unsettled.retain(|id| {
+            let Some(stream) = self.streams.get_mut(id) else { return false };
             let shard = stream.subscription.shard;
             if let Some((destination, _)) = stream.request {
                 let has_timed_out = stream.deadline.is_some() && now >= stream.retry_time;
@@ -294,9 +424,10 @@ impl Subscriptions {
                     context.router.report_failure(shard, destination, None);
                 }
                 if has_timed_out || context.router.find_leader(now, shard) != Some(destination) {
+                    stream.adopt_idle_position(&self.idle_positions);
                     stream.cancel_request(context, &mut self.by_request);
                 } else if stream.deadline.is_none() {
-                    return true;
+                    return false;
                 }
             }
             let deadline = *stream.deadline.get_or_insert(now + self.timeout);
@@ -307,6 +438,7 @@ impl Subscriptions {
                 stream.cancel_request(context, &mut self.by_request);
                 let error = context.router.describe_timeout(shard, stream.last_error.take());
                 (stream.subscription.sink)(Err(error));
+                expired.push(*id);
                 return false;
             }
             if stream.request.is_none()
@@ -323,5 +455,6 @@ impl Subscriptions {
             self.next_check = select_earliest(self.next_check, Some(check_time.min(deadline)));
             true
         });
+        expired.into_iter().for_each(|id| drop(self.remove_stream(id)));
     }
 }

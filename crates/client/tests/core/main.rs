@@ -1,5 +1,6 @@
 //! The client core against a model shard, in virtual time.
 
+mod idle_positions;
 mod model;
 mod shared_sessions;
 

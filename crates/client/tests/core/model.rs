@@ -143,6 +143,29 @@ impl Model {
         }
     }
 
+    /// `first_index` and `excluded_indexes` are into the leader's subscriptions, in the order of their arrival.
+    pub fn send_idle_position(
+        &mut self,
+        sequence: u64,
+        first_index: usize,
+        excluded_indexes: &[usize],
+    ) {
+        let mut links = self.network.links.iter();
+        let (&connection, link) = links.find(|(_, link)| !link.subscriptions.is_empty()).unwrap();
+        let ids = Vec::from_iter(link.subscriptions.keys().copied());
+        let position = tailfold_protocol::history::OutputPosition {
+            sequence: OutputSequence(sequence),
+            history: None,
+            epochs: Vec::new(),
+        };
+        let excluded = excluded_indexes.iter().map(|index| ids[*index]).collect();
+        self.send_response(
+            connection,
+            ids[first_index],
+            Ok(ShardResponse::IdlePosition { position, excluded }),
+        );
+    }
+
     pub fn set_queued_bytes(&mut self, size_bytes: usize) {
         self.network.queued_bytes = size_bytes;
     }

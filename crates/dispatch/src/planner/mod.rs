@@ -122,6 +122,8 @@ pub struct Planner {
     expensive_input_ns: f32,
     /// By application id.
     applications: Vec<Application>,
+    /// The indexes of those that have a table or can need one. No plan visits the others.
+    planned_indexes: BTreeSet<usize>,
     fleet: Fleet,
     /// The home agents that are new in the cluster map, until they are ready.
     joining_agents: BTreeSet<AgentIndex>,
@@ -151,6 +153,7 @@ impl Planner {
         let mut planner = Self {
             expensive_input_ns: expensive_input_us as f32 * 1e3,
             applications: Vec::new(),
+            planned_indexes: BTreeSet::new(),
             fleet: Fleet::default(),
             joining_agents: BTreeSet::new(),
             used_agents: BTreeSet::new(),
@@ -173,10 +176,9 @@ impl Planner {
     }
 
     pub fn build_tables(&self) -> BTreeMap<AppId, OwnerTable> {
-        let applications = (0..).map(AppId).zip(&self.applications);
-        applications
-            .filter_map(|(app, application)| {
-                Some((app, application.table.as_ref()?.build_stored()))
+        self.list_planned()
+            .filter_map(|(index, application)| {
+                Some((AppId(index as u32), application.table.as_ref()?.build_stored()))
             })
             .collect()
     }
@@ -210,7 +212,12 @@ impl Planner {
         self.used_agents.contains(&agent.index)
     }
 
+    fn list_planned(&self) -> impl Iterator<Item = (usize, &Application)> {
+        self.planned_indexes.iter().map(|index| (*index, &self.applications[*index]))
+    }
+
     fn get_application_mut(&mut self, app: AppId) -> &mut Application {
+        self.planned_indexes.insert(app.0 as usize);
         let length = self.applications.len().max(app.0 as usize + 1);
         self.applications.resize_with(length, Application::default);
         &mut self.applications[app.0 as usize]
@@ -249,8 +256,12 @@ impl Planner {
 
     fn update_counts(&mut self, now: MonotonicTime) {
         self.next_count_at = now + COUNT_INTERVAL;
-        let tables = self.applications.iter_mut().filter_map(|item| item.table.as_mut());
-        tables.for_each(|table| table.demand.update_counts(now));
+        for index in &self.planned_indexes {
+            self.applications[*index]
+                .table
+                .iter_mut()
+                .for_each(|table| table.demand.update_counts(now));
+        }
     }
 
     /// While restores wait for the leader's link, no bucket moves because of load. Its restore would
@@ -270,6 +281,7 @@ impl Planner {
         for (app, usage) in &usage.applications {
             let Some(application) = self.applications.get_mut(app.0 as usize) else { continue };
             application.cost.record_usage(*usage);
+            self.planned_indexes.insert(app.0 as usize);
             is_plan_due |= application.is_newly_expensive(self.expensive_input_ns);
         }
         for usage in &usage.workloads {
@@ -356,7 +368,9 @@ impl Planner {
     fn update_used_agents(&mut self) {
         self.used_agents.clear();
         self.has_substitutes = false;
-        for table in self.applications.iter().filter_map(|item| item.table.as_ref()) {
+        for table in
+            self.planned_indexes.iter().filter_map(|index| self.applications[*index].table.as_ref())
+        {
             let buckets = table.buckets.iter();
             self.has_substitutes |= buckets.clone().any(|bucket| bucket.substitute.is_some());
             self.used_agents.extend(buckets.flat_map(|bucket| [bucket.owner, bucket.get_agent()]));

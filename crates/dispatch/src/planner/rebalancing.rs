@@ -256,7 +256,7 @@ impl Planner {
 
     /// Lists the buckets that `is_included` accepts, with the highest demand first.
     pub(super) fn list_buckets(&self, is_included: impl Fn(&Bucket) -> bool) -> Vec<Candidate> {
-        let applications = self.applications.iter().enumerate();
+        let applications = self.list_planned();
         let mut candidates: Vec<_> = applications
             .flat_map(|(index, application)| application.list_candidates(index, &is_included))
             .map(|(_, candidate)| candidate)
@@ -276,7 +276,7 @@ impl Planner {
             return cores;
         }
         let is_included = |bucket: &Bucket| agents.binary_search(&bucket.get_agent()).is_ok();
-        for (index, application) in self.applications.iter().enumerate() {
+        for (index, application) in self.list_planned() {
             for (bucket, candidate) in application.list_candidates(index, is_included) {
                 *cores.entry(bucket.get_agent()).or_default() += candidate.cores;
             }
@@ -390,7 +390,7 @@ impl Planner {
         if sources.is_empty() {
             return false;
         }
-        for (index, application) in self.applications.iter().enumerate() {
+        for (index, application) in self.list_planned() {
             if application.table.as_ref().is_none_or(|table| table.demand.is_idle()) {
                 continue;
             }

@@ -176,8 +176,12 @@ impl Planner {
         workload_counts: &[u64],
         is_round: bool,
     ) -> bool {
-        let Self { applications, fleet, joining_agents, .. } = self;
+        let Self { applications, fleet, joining_agents, planned_indexes, .. } = self;
+        planned_indexes.extend(applications.len()..workload_counts.len());
         applications.resize_with(applications.len().max(workload_counts.len()), Default::default);
+        let uses = fleet.utilizations.values().flat_map(|used| [used.fold_time, used.memory]);
+        let largest_indexes = uses.filter_map(|used| Some(used.largest_app?.0 as usize));
+        planned_indexes.extend(largest_indexes.filter(|index| *index < applications.len()));
         let is_ready = |agent: &AgentIndex| {
             fleet.fitnesses.get(agent) == Some(&Fitness::Ready)
                 && fleet.estimates.contains_key(agent)
@@ -187,9 +191,9 @@ impl Planner {
             .map(to_node)
             .collect();
         let mut has_changes = false;
-        for (app, (application, &count)) in
-            (0..).map(AppId).zip(applications.iter_mut().zip(workload_counts))
-        {
+        planned_indexes.retain(|&index| {
+            let (app, application) = (AppId(index as u32), &mut applications[index]);
+            let Some(&count) = workload_counts.get(index) else { return true };
             if application.is_newly_expensive(self.expensive_input_ns) {
                 let agents = Vec::from_iter(fleet.home.all.iter().copied());
                 application.add_owners(now, fleet, &agents, count);
@@ -212,7 +216,12 @@ impl Planner {
             if is_round && !application.is_expensive() && !application.is_excluded {
                 has_changes |= application.update_cheap_width(now, fleet, app, count);
             }
-        }
+            !is_round
+                || application.table.is_some()
+                || application.is_excluded
+                || application.is_newly_expensive(self.expensive_input_ns)
+                || count > MAX_SINGLE_OWNER_WORKLOAD_COUNT
+        });
         has_changes
     }
 }

@@ -5,7 +5,7 @@ use std::time::Duration;
 use axum::response::Response;
 use futures_util::{StreamExt, stream};
 use serde::Deserialize;
-use tailfold_client::{Cursor, Start, SubscribeOptions, Subscription};
+use tailfold_client::{Cursor, OutputChunk, Start, SubscribeOptions, Subscription};
 use tailfold_protocol::{
     InputOffset, OutputOffset,
     access::Action,
@@ -257,13 +257,27 @@ struct SubscriptionLines {
 }
 
 impl SubscriptionLines {
+    fn has_ended(&self) -> bool {
+        self.end.as_ref().is_some_and(|end| self.subscription.get_cursor().has_reached(end))
+    }
+
+    /// Consumes the batches that only advance the cursor, unless that reaches the end.
+    async fn wait_for_outputs(&mut self) -> Result<OutputChunk, ApiError> {
+        loop {
+            let batch = self.subscription.next_batch().await?;
+            if !batch.outputs.is_empty() || self.has_ended() {
+                return Ok(batch);
+            }
+        }
+    }
+
     /// Returns the outputs that have arrived and the cursor after them, or `None` at the end.
     async fn read_chunk(mut self) -> Result<Option<(Vec<u8>, Self)>, ApiError> {
-        if self.end.as_ref().is_some_and(|end| self.subscription.get_cursor().has_reached(end)) {
+        if self.has_ended() {
             return Ok(None);
         }
         let mut next_batch =
-            timeout(HEARTBEAT_INTERVAL, self.subscription.next_batch()).await.ok().transpose()?;
+            timeout(HEARTBEAT_INTERVAL, self.wait_for_outputs()).await.ok().transpose()?;
         let mut size_bytes = 0;
         while let Some(batch) = next_batch.take() {
             for record in batch.outputs.iter() {

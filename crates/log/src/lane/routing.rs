@@ -96,6 +96,22 @@ impl Lane {
         peer: NodeId,
         message: Message,
     ) {
+        let message = match message {
+            Message::MapUpdate(update) if peer.role == Role::Log => {
+                match self.state.sessions.decode_map_update(network, connection, *update) {
+                    Some(message @ Message::ClusterMap(_)) => message,
+                    _ => {
+                        let session = Session { connection, peer, token_hash: None };
+                        return self.close_connection(
+                            network,
+                            session,
+                            "its map update is invalid",
+                        );
+                    }
+                }
+            }
+            message => message,
+        };
         let is_newer_map = matches!(&message, Message::ClusterMap(map) if map.active_version > self.state.info.map.active_version);
         if let Some(error) = self.versions.find_refusal(&self.state.info.map, connection)
             && !is_newer_map

@@ -39,6 +39,7 @@ struct Peer {
     outbox: Vec<(GroupId, GroupMessage)>,
     health: Option<(NodeHealth, MonotonicTime)>,
     sent_map_version: u64,
+    sent_map: tailfold_protocol::map_update::MapBase,
     /// The tick until which this node needs the link.
     needed_until: u64,
     is_needed_by_peer: bool,
@@ -293,7 +294,7 @@ impl Peers {
             }
             if is_map_missing && peer.sent_map_version < map.version {
                 peer.sent_map_version = map.version;
-                network.send(link, &Message::ClusterMap(map.clone()));
+                peer.sent_map.send_message(network, link, &Message::ClusterMap(map.clone()));
             }
         }
     }

@@ -6,6 +6,7 @@ use tailfold_protocol::{
     ConnectionId, Digest, GroupId, NodeId, Role, Term,
     cluster::{ClusterMap, KnownPlacements},
     machine::{Network, Target},
+    map_update::{MapBase, MapUpdate},
     message::Message,
     version::FormatVersion,
 };
@@ -17,6 +18,7 @@ struct Connection {
     owner: Option<GroupId>,
     /// The version of the map that a watching peer has.
     watched_version: Option<u64>,
+    sent_map: MapBase,
     /// The peer is a gateway that was asked for its newer map.
     is_map_requested: bool,
     known_placements: Option<KnownPlacements>,
@@ -25,6 +27,8 @@ struct Connection {
 #[derive(Default)]
 pub struct Sessions {
     connections: BTreeMap<ConnectionId, Connection>,
+    /// Of the links to other log nodes.
+    received_maps: BTreeMap<ConnectionId, MapBase>,
 }
 
 impl Sessions {
@@ -41,6 +45,7 @@ impl Sessions {
                 session,
                 owner,
                 watched_version: None,
+                sent_map: MapBase::default(),
                 is_map_requested: false,
                 known_placements: None,
             },
@@ -117,6 +122,20 @@ impl Sessions {
         }
     }
 
+    /// See [`MapBase::decode_update`].
+    pub fn decode_map_update(
+        &mut self,
+        network: &dyn Network,
+        connection: ConnectionId,
+        update: MapUpdate,
+    ) -> Option<Message> {
+        let message =
+            self.received_maps.entry(connection).or_default().decode_update(connection, update);
+        self.received_maps
+            .retain(|other, _| *other == connection || network.is_established(*other));
+        message
+    }
+
     /// Returns whether the peer was asked for its map since the last call.
     pub fn take_map_request(&mut self, connection: ConnectionId) -> bool {
         let entry = self.connections.get_mut(&connection);
@@ -153,8 +172,8 @@ impl Connection {
             && self.session.find_grant(map).is_ok()
         {
             self.watched_version = Some(map.version);
-            network
-                .send(self.session.connection, &Message::ClusterMap(self.session.filter_map(map)));
+            let message = Message::ClusterMap(self.session.filter_map(map));
+            self.sent_map.send_message(network, self.session.connection, &message);
         }
     }
 }
@@ -173,6 +192,12 @@ impl Network for ServiceNetwork<'_> {
     }
 
     fn send(&mut self, connection: ConnectionId, message: &Message) {
+        if self.group == GroupId::METADATA
+            && let Some(entry) = self.sessions.connections.get_mut(&connection)
+            && entry.watched_version.is_some()
+        {
+            return entry.sent_map.send_message(self.network, connection, message);
+        }
         self.network.send(connection, message);
     }
 

@@ -389,8 +389,7 @@ impl Leader {
     }
 
     fn replicate_workload_limit(&mut self, context: &Context<'_>, state: &ShardState) {
-        let apps = (0..state.deployments.len() as u32).map(AppId);
-        let full_apps = Vec::from_iter(apps.filter(|app| !self.isolation.tables.has_credit(*app)));
+        let full_apps = self.isolation.tables.list_full_applications();
         let limit = WorkloadLimit {
             quota: self.isolation.config.max_workloads_per_application,
             shard_count: context.cluster_map.shards.len().max(1) as u64,

@@ -48,6 +48,11 @@ impl Feed {
         self.outputs.partition_point(|(sequence, _)| *sequence < from)
     }
 
+    /// Returns the sequence of the first output at or after `from`.
+    pub fn find_next_sequence(&self, from: OutputSequence) -> Option<OutputSequence> {
+        self.outputs.get(self.find_index(from)).map(|(sequence, _)| *sequence)
+    }
+
     pub fn count_bytes_from(&self, from: OutputSequence) -> usize {
         self.encodings.get_size_bytes() - self.get_start(self.find_index(from))
     }
@@ -191,14 +196,12 @@ impl Feeds {
         }
     }
 
-    /// Returns the waiting subscribers of the feeds with new outputs, or of all feeds.
-    pub fn take_waiting(&mut self, includes_unchanged: bool) -> Vec<Requester> {
-        let ids = if includes_unchanged {
-            self.feeds.keys().copied().collect()
-        } else {
-            self.changed.clone()
+    /// Returns the waiting subscribers of the feeds with new outputs.
+    pub fn take_waiting(&mut self) -> Vec<Requester> {
+        let take_waiting = |id| {
+            std::mem::take(&mut self.feeds.get_mut(id).expect("a changed feed exists").waiting)
         };
-        ids.into_iter().flat_map(|id| std::mem::take(&mut self.get_feed(id).waiting)).collect()
+        self.changed.iter().flat_map(take_waiting).collect()
     }
 
     /// Drops the outputs that every subscriber has received, and those that exceed the limit.

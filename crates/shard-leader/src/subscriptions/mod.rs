@@ -9,22 +9,31 @@
 //! - Every matching output below `next_sequence` has been sent exactly once.
 //! - No output below `first_unexpired` is sent. A matching one ends the subscription.
 //! - A subscription with credit is in exactly one of `deliveries`, `reads`, `reader`, `blocked` and
-//!   its feed's `waiting`.
+//!   its feed's `waiting`. The last is also what it means not to be in `busy`.
 
 mod feeds;
 mod subscription;
 
-use std::{collections::BTreeMap, mem, ops::Range, sync::Arc, time::Duration};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    mem,
+    ops::{Bound, Range, RangeInclusive},
+    sync::Arc,
+    time::Duration,
+};
 
 use tailfold_flow_control::{FairQueue, Isolation, Tenant, WorkClass, WorkSize};
 use tailfold_protocol::{
     ConnectionId, Error, MonotonicTime, OutputSequence, RequestId, Timestamp,
     access::Action,
+    cluster::ClusterMap,
     records::{KeyedOutputBatch, OutputRecord},
+    shard::ShardResponse,
     time::select_earliest,
+    version::FormatVersion,
 };
 use tailfold_service::{Context, Requester};
-use tailfold_shard_state::{ShardState, Workload};
+use tailfold_shard_state::{ShardState, Workload, restrict_position};
 use tailfold_storage::{GroupStore, MAX_SEQUENCE_READ_BYTES, Query, ReadResult};
 
 pub use self::feeds::OutputScope;
@@ -52,9 +61,16 @@ const RETRY_INTERVAL: Duration = Duration::from_millis(10);
 /// A subscription that has been paused for this long is reported.
 const STALL_DURATION: Duration = Duration::from_secs(2);
 
+fn get_requester_range(connection: ConnectionId) -> RangeInclusive<Requester> {
+    let [first, last] = [0, u64::MAX].map(|id| Requester { connection, id: RequestId(id) });
+    first..=last
+}
+
 pub struct Subscriptions {
     isolation: Arc<Isolation>,
     by_requester: BTreeMap<Requester, Subscription>,
+    /// The subscriptions that lack credit or can lack outputs. The others cost no time.
+    busy: BTreeSet<Requester>,
     feeds: Feeds,
     deliveries: FairQueue<Requester>,
     reads: FairQueue<Requester>,
@@ -62,9 +78,11 @@ pub struct Subscriptions {
     /// Wait for their connection until `retry_at`.
     blocked: Vec<Requester>,
     retry_at: MonotonicTime,
-    /// The shard's tail and the time when the cursors of all waiting subscriptions were last sent.
+    /// The shard's tail and the time when the position of the waiting subscriptions was last sent.
     last_cursors: (OutputSequence, MonotonicTime),
-    authorized_map_version: u64,
+    /// The map in which every subscription except `unchecked` was authorized.
+    authorized_map: Option<Arc<ClusterMap>>,
+    unchecked: Vec<Requester>,
     /// The earliest expiry of a subscription's token.
     next_expiry: Option<Timestamp>,
 }
@@ -81,7 +99,9 @@ impl Subscriptions {
             blocked: Vec::new(),
             retry_at: MonotonicTime::default(),
             last_cursors: Default::default(),
-            authorized_map_version: 0,
+            authorized_map: None,
+            unchecked: Vec::new(),
+            busy: BTreeSet::new(),
             next_expiry: None,
         }
     }
@@ -120,9 +140,10 @@ impl Subscriptions {
             subscription.send_outputs(context, state, requester, KeyedOutputBatch::default());
         }
         self.by_requester.insert(requester, subscription);
+        self.busy.insert(requester);
         self.schedule_subscription(context, state, requester);
         // The token can have been revoked while the request waited for its barrier.
-        self.authorized_map_version = 0;
+        self.unchecked.push(requester);
         Ok(())
     }
 
@@ -146,7 +167,7 @@ impl Subscriptions {
         for requester in requesters {
             if let Some(subscription) = self.by_requester.remove(requester) {
                 self.feeds.remove_subscriber(subscription.feed, *requester);
-                is_any_scheduled |= subscription.credit_bytes > 0;
+                is_any_scheduled |= self.busy.remove(requester) && subscription.credit_bytes > 0;
             }
         }
         if is_any_scheduled {
@@ -158,9 +179,9 @@ impl Subscriptions {
     }
 
     pub fn handle_disconnection(&mut self, connection: ConnectionId) {
-        let [first, last] = [0, u64::MAX].map(|id| Requester { connection, id: RequestId(id) });
-        let requesters: Vec<_> =
-            self.by_requester.range(first..=last).map(|(key, _)| *key).collect();
+        let requesters = Vec::from_iter(
+            self.by_requester.range(get_requester_range(connection)).map(|(key, _)| *key),
+        );
         self.remove_subscriptions(&requesters);
     }
 
@@ -182,7 +203,11 @@ impl Subscriptions {
 
     /// Returns the tenants that have a subscriber which is behind and does not read.
     pub fn list_stalled_tenants(&self, now: MonotonicTime) -> impl Iterator<Item = Tenant> {
-        let without_credit = self.by_requester.values().filter(|other| other.credit_bytes <= 0);
+        let without_credit = self
+            .busy
+            .iter()
+            .map(|key| &self.by_requester[key])
+            .filter(|other| other.credit_bytes <= 0);
         let paused = without_credit.chain(self.blocked.iter().map(|key| &self.by_requester[key]));
         let stalled = paused.filter(move |paused| now >= paused.last_sent.1 + STALL_DURATION);
         stalled.map(|subscription| subscription.get_tenant(WorkClass::LiveOutputs))
@@ -207,6 +232,7 @@ impl Subscriptions {
             self.blocked.push(requester);
         } else if subscription.last_sent.0 == state.next_output_sequence {
             feed.waiting.insert(requester);
+            self.busy.remove(&requester);
         } else if is_in_feed {
             let size_bytes = feed.count_bytes_from(from).min(subscription.get_batch_limit());
             let size = WorkSize::from_read(size_bytes + RESPONSE_OVERHEAD_BYTES);
@@ -228,12 +254,12 @@ impl Subscriptions {
         self.end_unauthorized(context, state);
         self.by_requester.first_key_value()?;
         let (now, tail) = (context.now.monotonic, state.next_output_sequence);
-        let are_cursors_due =
-            self.last_cursors.0 < tail && now >= self.last_cursors.1 + CURSOR_INTERVAL;
-        if are_cursors_due {
+        let mut requesters = self.feeds.take_waiting();
+        requesters.iter().for_each(|requester| self.wake_subscription(*requester, tail));
+        if self.last_cursors.0 < tail && now >= self.last_cursors.1 + CURSOR_INTERVAL {
             self.last_cursors = (tail, now);
+            requesters.extend(self.send_idle_positions(context, state));
         }
-        let mut requesters = self.feeds.take_waiting(are_cursors_due);
         if now >= self.retry_at {
             self.retry_at = now + RETRY_INTERVAL;
             requesters.append(&mut self.blocked);
@@ -259,6 +285,48 @@ impl Subscriptions {
             (!self.blocked.is_empty()).then_some(self.retry_at),
         ];
         deadlines.into_iter().fold(None, select_earliest)
+    }
+
+    /// Skips the outputs of other feeds that a subscription has waited through, so that it never reads them.
+    fn wake_subscription(&mut self, requester: Requester, tail: OutputSequence) {
+        let subscription =
+            self.by_requester.get_mut(&requester).expect("a waiting subscription exists");
+        let feed = self.feeds.get_feed(subscription.feed);
+        subscription.next_sequence =
+            feed.find_next_sequence(subscription.next_sequence).unwrap_or(tail);
+        self.busy.insert(requester);
+    }
+
+    /// Sends the tail to each connection once, for all its waiting subscriptions. Before wire version 5
+    /// each needs its own response, so this wakes and returns them.
+    fn send_idle_positions(
+        &mut self,
+        context: &mut Context<'_>,
+        state: &ShardState,
+    ) -> Vec<Requester> {
+        let tail = state.next_output_sequence;
+        let position = restrict_position(state.history.get_position(tail), state.active_version);
+        let (mut woken, mut start) = (Vec::new(), Bound::Unbounded);
+        while let Some((&first, _)) = self.by_requester.range((start, Bound::Unbounded)).next() {
+            let range = get_requester_range(first.connection);
+            start = Bound::Excluded(*range.end());
+            let mut waiting =
+                self.by_requester.range(range.clone()).filter(|(key, _)| !self.busy.contains(key));
+            if context.network.get_wire_version(first.connection) < FormatVersion::V5 {
+                for (requester, subscription) in waiting {
+                    self.feeds.get_feed(subscription.feed).waiting.remove(requester);
+                    woken.push(*requester);
+                }
+            } else if waiting.next().is_some()
+                && context.network.get_queued_bytes(first.connection) <= MAX_QUEUED_DELIVERY_BYTES
+            {
+                let excluded = self.busy.range(range).map(|requester| requester.id).collect();
+                let response = ShardResponse::IdlePosition { position: position.clone(), excluded };
+                first.send_shard_result(context, Ok(response));
+            }
+        }
+        woken.iter().for_each(|requester| self.wake_subscription(*requester, tail));
+        woken
     }
 
     /// Returns the size of the batch.
@@ -342,14 +410,23 @@ impl Subscriptions {
     /// Ends the subscriptions of revoked and expired tokens.
     fn end_unauthorized(&mut self, context: &mut Context<'_>, state: &ShardState) {
         let map = context.cluster_map;
-        if mem::replace(&mut self.authorized_map_version, map.version) == map.version
-            && self.next_expiry.is_none_or(|time| state.time < time)
-        {
-            return;
+        let mut requesters = mem::take(&mut self.unchecked);
+        let mut has_lost_rights = self.next_expiry.is_some_and(|time| state.time >= time);
+        if self.authorized_map.as_ref().is_none_or(|earlier| earlier.version != map.version) {
+            let earlier = self.authorized_map.replace(map.clone());
+            has_lost_rights |= earlier.is_some_and(|earlier| map.can_revoke_access(&earlier));
         }
-        self.next_expiry = None;
+        if has_lost_rights {
+            (requesters, self.next_expiry) = (self.by_requester.keys().copied().collect(), None);
+        }
+        requesters.sort_unstable();
+        requesters.dedup();
         let mut ended = Vec::new();
-        for (requester, Subscription { session, scope, feed, .. }) in &self.by_requester {
+        for requester in &requesters {
+            let Some(Subscription { session, scope, feed, .. }) = self.by_requester.get(requester)
+            else {
+                continue;
+            };
             let key_prefix = &self.feeds.get_feed(*feed).key_prefix;
             match (session.authorize_workloads(map, Action::ReadOutputs, scope.app, key_prefix))
                 .and_then(|()| session.find_valid_grant(map, state.time))

@@ -36,8 +36,15 @@ impl ShardState {
 
     /// Returns an application that needs a `Command::ReviewPauses`.
     pub fn find_pending_review(&self) -> Option<AppId> {
-        let index = self.applications.iter().position(|control| control.review_cursor.is_some())?;
-        Some(AppId(index as u32))
+        self.pending_reviews.first().copied()
+    }
+
+    /// Call it after each change of the application's review cursor.
+    pub(crate) fn index_review(&mut self, app: AppId) {
+        match self.find_control(app).and_then(|control| control.review_cursor) {
+            Some(_) => self.pending_reviews.insert(app),
+            None => self.pending_reviews.remove(&app),
+        };
     }
 
     /// Returns the cause of a pause that does not depend on the workload's inputs.
@@ -172,6 +179,7 @@ impl ShardState {
         let Some(start) = self.get_control_mut(app).review_cursor else { return };
         let indexes = self.list_incidents(app, Incident::Paused, start, REVIEW_BATCH_COUNT + 1);
         self.get_control_mut(app).review_cursor = indexes.get(REVIEW_BATCH_COUNT).copied();
+        self.index_review(app);
         for index in indexes.into_iter().take(REVIEW_BATCH_COUNT) {
             let workload = &self.workloads[index];
             let pause = workload.get_pause().expect("the index lists paused workloads");

@@ -11,6 +11,7 @@ use tailfold_protocol::{
 };
 
 use super::row_table::RowTable;
+use crate::size_table::SizeTable;
 
 /// A chunk ends with the message that reaches this size.
 const CHUNK_BYTES: usize = 4 << 10;
@@ -170,7 +171,7 @@ pub struct Outbox {
     directory: Directory,
     /// None of them is empty.
     channels: BTreeMap<Destination, Channel>,
-    bytes_by_sender: BTreeMap<AppId, usize>,
+    bytes_by_sender: SizeTable<AppId>,
 }
 
 impl Outbox {
@@ -188,15 +189,15 @@ impl Outbox {
 
     /// Returns the size of each sender's messages.
     pub fn list_sizes(&self) -> impl Iterator<Item = (AppId, usize)> {
-        self.bytes_by_sender.iter().map(|(app, size_bytes)| (*app, *size_bytes))
+        self.bytes_by_sender.list_sizes()
     }
 
     pub fn get_sender_bytes(&self, sender: AppId) -> usize {
-        self.bytes_by_sender.get(&sender).copied().unwrap_or(0)
+        self.bytes_by_sender.get_size_bytes(sender)
     }
 
     pub fn get_size_bytes(&self) -> usize {
-        self.bytes_by_sender.values().sum()
+        self.bytes_by_sender.get_total_bytes()
     }
 
     /// Adds `message`, whose id has the shard time, and assigns the index of that id.
@@ -215,7 +216,7 @@ impl Outbox {
         if channel.last_id.sent_at == message.id.sent_at {
             message.id.index = channel.last_id.index + 1;
         }
-        *self.bytes_by_sender.entry(sender).or_default() += channel.push_message(chunks, &message);
+        self.bytes_by_sender.add_bytes(sender, channel.push_message(chunks, &message));
     }
 
     /// Removes and returns the messages of `key` up to and including `last_id`.
@@ -229,7 +230,7 @@ impl Outbox {
             return MessageBatch::default();
         };
         let removed = channel.take_through(chunks, last_id);
-        *self.bytes_by_sender.entry(key.sender).or_default() -= removed.get_size_bytes();
+        self.bytes_by_sender.subtract_bytes(key.sender, removed.get_size_bytes());
         if channel.chunk_rows.is_empty() {
             assert_eq!(channel.message_count, 0, "{key:?} has messages and no chunk");
             self.channels.remove(&Destination::Channel(key));
@@ -237,11 +238,12 @@ impl Outbox {
         removed
     }
 
-    /// Also routes the messages that waited for an application of `directory`.
+    /// Also routes the messages that waited for an application of `directory`. If `is_partial`, the
+    /// other applications remain.
     pub fn set_directory(
         &mut self,
         chunks: &mut RowTable<MessageChunk>,
-        directory: Directory,
+        (directory, is_partial): (Directory, bool),
         time: Timestamp,
     ) {
         let is_routable = |destination: &Destination, _: &mut Channel| {
@@ -249,14 +251,17 @@ impl Outbox {
                 if directory.applications.contains_key(receiver))
         };
         let routable: Vec<_> = self.channels.extract_if(.., is_routable).collect();
-        self.directory = directory;
+        match is_partial {
+            true => self.directory.applications.extend(directory.applications),
+            false => self.directory = directory,
+        }
         for (destination, channel) in routable {
             let Destination::UnknownApplication { sender, receiver } = destination else {
                 continue;
             };
             for row in channel.chunk_rows {
                 let messages = chunks.remove(row).messages;
-                *self.bytes_by_sender.entry(sender).or_default() -= messages.get_size_bytes();
+                self.bytes_by_sender.subtract_bytes(sender, messages.get_size_bytes());
                 for message in messages.iter().flatten() {
                     let id = MessageId { sent_at: time, index: 0 };
                     self.push_message(chunks, sender, &receiver, GuestMessage { id, ..message });

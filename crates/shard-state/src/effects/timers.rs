@@ -36,13 +36,18 @@ pub struct WorkloadTimers {
     pub sent_count: u32,
 }
 
+type Deadlines = BTreeSet<(Timestamp, WorkloadIndex, TimerId)>;
+
 #[derive(Debug, Default)]
 pub struct TimerTable {
     rows: RowTable<Timer>,
     rows_by_id: BTreeMap<(WorkloadIndex, TimerId), u32>,
     pending_counts: BTreeMap<AppId, u64>,
     /// Has each row and each workload's next timer. No set is empty.
-    deadlines_by_app: BTreeMap<AppId, BTreeSet<(Timestamp, WorkloadIndex, TimerId)>>,
+    deadlines_by_app: BTreeMap<AppId, Deadlines>,
+    /// The first deadline of each of those sets.
+    next_deadlines: BTreeSet<(Timestamp, AppId)>,
+    deadline_count: usize,
 }
 
 impl TimerTable {
@@ -78,22 +83,41 @@ impl TimerTable {
         if let Some(next) = summary.next {
             // The next timer replaces any row with its id.
             self.remove_timer(workload, next.timer_id);
-            let deadlines = self.deadlines_by_app.entry(app).or_default();
-            deadlines.insert((next.deadline, workload, next.timer_id));
+            self.insert_deadline(app, (next.deadline, workload, next.timer_id));
         }
     }
 
     fn remove_deadline(&mut self, app: AppId, entry: (Timestamp, WorkloadIndex, TimerId)) {
-        let deadlines = self.deadlines_by_app.get_mut(&app).expect("the index has the timer");
-        assert!(deadlines.remove(&entry), "the index lacks the timer {entry:?}");
-        if deadlines.is_empty() {
+        self.update_deadlines(app, |deadlines| {
+            assert!(deadlines.remove(&entry), "the index lacks the timer {entry:?}");
+        });
+    }
+
+    fn insert_deadline(&mut self, app: AppId, entry: (Timestamp, WorkloadIndex, TimerId)) {
+        self.update_deadlines(app, |deadlines| {
+            deadlines.insert(entry);
+        });
+    }
+
+    fn update_deadlines(&mut self, app: AppId, update: impl FnOnce(&mut Deadlines)) {
+        let deadlines = self.deadlines_by_app.entry(app).or_default();
+        let get_next = |deadlines: &Deadlines| deadlines.first().map(|(time, ..)| (*time, app));
+        let (previous, previous_count) = (get_next(deadlines), deadlines.len());
+        update(deadlines);
+        self.deadline_count = self.deadline_count + deadlines.len() - previous_count;
+        let next = get_next(deadlines);
+        if next != previous {
+            previous.inspect(|entry| assert!(self.next_deadlines.remove(entry)));
+            self.next_deadlines.extend(next);
+        }
+        if next.is_none() {
             self.deadlines_by_app.remove(&app);
         }
     }
 
-    /// Returns the earliest deadline of each application that has timers.
+    /// Returns the earliest deadline of each application that has timers, earliest first.
     pub fn list_next_deadlines(&self) -> impl Iterator<Item = (AppId, Timestamp)> {
-        self.deadlines_by_app.iter().filter_map(|(app, timers)| Some((*app, timers.first()?.0)))
+        self.next_deadlines.iter().map(|(deadline, app)| (*app, *deadline))
     }
 
     /// Returns the timers of `app` that are due at `time`, by deadline, then by workload and id.
@@ -117,6 +141,11 @@ impl TimerTable {
         self.deadlines_by_app.iter().map(|(app, timers)| (*app, timers.len() * TIMER_BYTES))
     }
 
+    /// Returns the sum of [`Self::list_sizes`].
+    pub fn get_size_bytes(&self) -> usize {
+        self.deadline_count * TIMER_BYTES
+    }
+
     pub(super) fn count_changes(&self) -> usize {
         self.rows.count_changes()
     }
@@ -135,6 +164,6 @@ impl TimerTable {
     fn index_timer(&mut self, row: u32, Timer { app, workload, id, deadline, .. }: Timer) {
         self.rows_by_id.insert((workload, id), row);
         *self.pending_counts.entry(app).or_default() += 1;
-        self.deadlines_by_app.entry(app).or_default().insert((deadline, workload, id));
+        self.insert_deadline(app, (deadline, workload, id));
     }
 }

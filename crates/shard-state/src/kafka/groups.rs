@@ -4,6 +4,8 @@
 
 use std::{collections::BTreeMap, time::Duration};
 
+use crate::size_table::SizeTable;
+
 use serde::{Deserialize, Serialize, Serializer};
 use tailfold_protocol::{
     AppId, Error, NodeId, Timestamp,
@@ -42,14 +44,14 @@ fn measure_group(group: &StoredGroup) -> usize {
 pub struct Groups {
     groups: BTreeMap<GroupKey, StoredGroup>,
     /// The size of each owner's members and offsets. It is not stored.
-    owned_bytes: BTreeMap<Option<AppId>, usize>,
+    owned_bytes: SizeTable<Option<AppId>>,
 }
 
 impl From<BTreeMap<GroupKey, StoredGroup>> for Groups {
     fn from(groups: BTreeMap<GroupKey, StoredGroup>) -> Self {
-        let mut owned_bytes = BTreeMap::new();
+        let mut owned_bytes = SizeTable::default();
         for group in groups.values() {
-            *owned_bytes.entry(group.owner).or_default() += measure_group(group);
+            owned_bytes.add_bytes(group.owner, measure_group(group));
         }
         Self { groups, owned_bytes }
     }
@@ -64,7 +66,12 @@ impl Serialize for Groups {
 impl Groups {
     /// Omits the groups of tokens that are not limited to one application.
     pub fn list_sizes(&self) -> impl Iterator<Item = (AppId, usize)> {
-        self.owned_bytes.iter().filter_map(|(owner, size_bytes)| Some(((*owner)?, *size_bytes)))
+        self.owned_bytes.list_sizes().filter_map(|(owner, size_bytes)| Some((owner?, size_bytes)))
+    }
+
+    /// Returns the sum of [`Self::list_sizes`].
+    pub fn get_size_bytes(&self) -> usize {
+        self.owned_bytes.get_total_bytes() - self.owned_bytes.get_size_bytes(None)
     }
 
     /// Returns the group's owner and the size of all its groups, if `update` enlarges the group.
@@ -79,7 +86,7 @@ impl Groups {
             || update.offsets.iter().any(|(partition, offset)| {
                 Some(measure_offset(offset)) > group.offsets.get(partition).map(measure_offset)
             });
-        let owned_bytes = self.owned_bytes.get(&group.owner).copied().unwrap_or(0);
+        let owned_bytes = self.owned_bytes.get_size_bytes(group.owner);
         is_growth.then_some((group.owner, owned_bytes))
     }
 
@@ -149,8 +156,7 @@ impl Groups {
             return KafkaResponse::Fenced;
         };
         (group.revision, group.renewed_at) = (revision, time);
-        let owned_bytes = self.owned_bytes.entry(group.owner).or_default();
-        *owned_bytes -= measure_group(group);
+        self.owned_bytes.subtract_bytes(group.owner, measure_group(group));
         if let Some(generation) = update.generation {
             group.generation = generation;
         }
@@ -158,7 +164,7 @@ impl Groups {
             group.offsets.clear();
         }
         group.offsets.extend(update.offsets);
-        *owned_bytes += measure_group(group);
+        self.owned_bytes.add_bytes(group.owner, measure_group(group));
         KafkaResponse::Done
     }
 

@@ -31,6 +31,9 @@ const EXPIRY_INTERVAL: Duration = Duration::from_secs(60);
 pub struct KafkaState {
     last_producer_id: KafkaProducerId,
     streams: BTreeMap<AppId, Streams>,
+    /// The sum of [`Self::list_sizes`].
+    #[serde(skip)]
+    pub(crate) stream_bytes: usize,
     pub groups: Groups,
     pub watermarks: Watermarks,
     next_expiry_at: Timestamp,
@@ -44,6 +47,18 @@ impl KafkaState {
         self.streams.iter().map(|(app, streams)| (*app, streams.get_size_bytes()))
     }
 
+    pub(crate) fn measure_streams(&mut self) {
+        self.stream_bytes = self.list_sizes().map(|(_, size_bytes)| size_bytes).sum();
+    }
+
+    fn update_streams<T>(&mut self, app: AppId, update: impl FnOnce(&mut Streams) -> T) -> T {
+        let streams = self.streams.entry(app).or_default();
+        self.stream_bytes -= streams.get_size_bytes();
+        let result = update(streams);
+        self.stream_bytes += streams.get_size_bytes();
+        result
+    }
+
     /// Returns the response, and the records that the caller must save.
     fn apply_command(
         &mut self,
@@ -53,8 +68,9 @@ impl KafkaState {
         let time = rules.time;
         let response = match command {
             KafkaCommand::AppendPart(Part { stream, header, records }) => {
-                let streams = self.streams.entry(stream.app).or_default();
-                let is_new = streams.accept_part(stream, &header, rules)? == PartVerdict::Save;
+                let is_new = self.update_streams(stream.app, |streams| {
+                    streams.accept_part(stream, &header, rules)
+                })? == PartVerdict::Save;
                 return Ok((KafkaResponse::Done, is_new.then_some(records)));
             }
             KafkaCommand::AllocateProducerId { shard } => {
@@ -62,16 +78,19 @@ impl KafkaState {
                 KafkaResponse::ProducerId(self.last_producer_id)
             }
             KafkaCommand::ResumeStream { stream, epoch, pipeline_id } => {
-                let streams = self.streams.entry(stream.app).or_default();
-                KafkaResponse::Stream(streams.resume_stream(stream, (epoch, pipeline_id), rules)?)
+                KafkaResponse::Stream(self.update_streams(stream.app, |streams| {
+                    streams.resume_stream(stream, (epoch, pipeline_id), rules)
+                })?)
             }
             KafkaCommand::SealStream { stream, epoch } => {
-                let streams = self.streams.entry(stream.app).or_default();
-                KafkaResponse::Stream(streams.seal_stream(stream, epoch, rules)?)
+                KafkaResponse::Stream(self.update_streams(stream.app, |streams| {
+                    streams.seal_stream(stream, epoch, rules)
+                })?)
             }
             KafkaCommand::RecordRefusal { stream, epoch, end } => {
-                let streams = self.streams.entry(stream.app).or_default();
-                streams.record_refusal(stream, (epoch, end), rules)?;
+                self.update_streams(stream.app, |streams| {
+                    streams.record_refusal(stream, (epoch, end), rules)
+                })?;
                 KafkaResponse::Done
             }
             KafkaCommand::RecordWarning(warning) => {
@@ -100,6 +119,7 @@ impl KafkaState {
         {
             self.next_expiry_at = time.saturating_add(EXPIRY_INTERVAL);
             self.streams.values_mut().for_each(|streams| streams.expire_streams(rules));
+            self.measure_streams();
             self.warnings.expire_warnings(time);
             self.groups.expire_groups(time, audit_horizon);
         }

@@ -21,6 +21,7 @@ impl TestShard {
 
     fn install_directory(&mut self) {
         self.apply_command(Command::SetDirectory {
+            is_partial: false,
             map_version: 1,
             directory: Directory { shard_count: 1, applications: [("app".into(), APP)].into() },
         });

@@ -177,7 +177,7 @@ impl Simulation {
     ) -> Result<(), Violation> {
         let ((state, store), time) =
             (read_source_shard(storage, shard).map_err(convert_error)?, point.restore.config.time);
-        let latest = point.restore.source_map.applications.first().map(|app| app.latest_deployment);
+        let latest = point.restore.source_map.applications.get(0).map(|app| app.latest_deployment);
         let is_consistent = state.get_latest_deployment(APP) <= latest.unwrap_or_default();
         ensure!(
             is_consistent,
