@@ -68,6 +68,8 @@ struct Fetch {
     pacing: CopyPacing,
     /// For the source's next message, while a reply is due.
     deadline: MonotonicTime,
+    /// What `connection` had received at the last poll.
+    received_bytes: u64,
     piece_requested_at: MonotonicTime,
     /// Whether the last piece took longer than [`REPLY_TIMEOUT`].
     is_source_slow: bool,
@@ -198,6 +200,7 @@ impl Fetcher {
                 stage,
                 pacing: CopyPacing::default(),
                 deadline,
+                received_bytes: 0,
                 piece_requested_at: now,
                 is_source_slow: false,
                 retry_at: None,
@@ -275,6 +278,14 @@ impl Fetcher {
             let replica = replicas.get_mut(&group).expect("a removal cancels the fetch");
             fetch.pacing.poll_connection(now, io.network, connection);
             fetch.retry_at = None;
+            // Without another source, a new attempt would only discard the message that is arriving.
+            let received_bytes = io.network.get_received_bytes(connection);
+            if std::mem::replace(&mut fetch.received_bytes, received_bytes) < received_bytes
+                && matches!(fetch.stage, Stage::AwaitingPiece(..))
+                && !self.attempts[&group].has_alternative(io, replica, fetch.source)
+            {
+                fetch.deadline = now + REPLY_TIMEOUT;
+            }
             let stage = std::mem::replace(&mut fetch.stage, Stage::Completed);
             fetch.stage = self.advance_stage(io, (group, replica), &mut fetch, stage)?;
             let attempts = self.attempts.entry(group).or_default();
