@@ -139,18 +139,31 @@ impl<K: PageKey + Clone + Serialize, V: Clone + PartialEq + Serialize> SharedMap
         &'a self,
         earlier: &'a Self,
     ) -> impl Iterator<Item = (&'a K, Option<&'a V>)> {
-        let list_differing = |map: &'a Self, other: &'a Self| {
-            let page_count = if Arc::ptr_eq(&map.pages, &other.pages) { 0 } else { usize::MAX };
-            let pages = map.pages.iter().take(page_count).filter(|(number, page)| {
-                other.pages.get(number).is_none_or(|other| !page.has_same_entries(other))
-            });
-            pages.flat_map(|(_, page)| &page.entries)
-        };
-        let set =
-            list_differing(self, earlier).filter(|(key, value)| earlier.get(*key) != Some(value));
-        let removed = list_differing(earlier, self).filter(|(key, _)| !self.contains_key(key));
-        set.map(|(key, value)| (key, Some(value))).chain(removed.map(|(key, _)| (key, None)))
+        let page_count = if Arc::ptr_eq(&self.pages, &earlier.pages) { 0 } else { usize::MAX };
+        let pages = join_entries(self.pages.iter(), earlier.pages.iter()).take(page_count);
+        let changed_pages = pages.filter(|(_, page, other)| {
+            page.zip(*other).is_none_or(|(page, other)| !page.has_same_entries(other))
+        });
+        let list_entries =
+            |page: Option<&'a Arc<Page<K, V>>>| page.into_iter().flat_map(|page| &page.entries);
+        changed_pages
+            .flat_map(move |(_, page, other)| join_entries(list_entries(page), list_entries(other)))
+            .filter_map(|(key, value, other)| (value != other).then_some((key, value)))
     }
+}
+
+/// Lists each key of two sorted sequences, with its value in each.
+fn join_entries<K: Ord + Copy, V>(
+    first: impl Iterator<Item = (K, V)>,
+    second: impl Iterator<Item = (K, V)>,
+) -> impl Iterator<Item = (K, Option<V>, Option<V>)> {
+    let (mut first, mut second) = (first.peekable(), second.peekable());
+    std::iter::from_fn(move || {
+        let key = [first.peek(), second.peek()].into_iter().flatten().map(|(key, _)| *key).min()?;
+        let has_key = |(other, _): &(K, V)| *other == key;
+        let get_value = |(_, value)| value;
+        Some((key, first.next_if(has_key).map(get_value), second.next_if(has_key).map(get_value)))
+    })
 }
 
 impl<K: PageKey + Clone + Serialize, V: Clone + PartialEq + Serialize> PartialEq
@@ -213,7 +226,7 @@ mod tests {
                 changed.list_changes(earlier).map(|(key, value)| (*key, value.map(|x| x.0)));
             assert_eq!(
                 Vec::from_iter(changes),
-                [(700, Some(1)), (90_000, Some(2)), (40_064, None)]
+                [(700, Some(1)), (40_064, None), (90_000, Some(2))]
             );
         }
         assert!(original == separate_copy && original != changed);
