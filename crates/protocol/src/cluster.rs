@@ -14,7 +14,7 @@ use serde::{Deserialize, Serialize};
 pub use self::{application_list::ApplicationList, token_table::TokenTable};
 use crate::{
     AppId, DeploymentId, Digest, DirectiveId, Error, GroupId, LaneId, NodeId, Role, Timestamp,
-    access::Grant,
+    access::{Action, Grant, Scope},
     legal_hold::{LegalHold, LegalHolds},
     machine::Target,
     restore_pause::{DrainPolicy, RestorePause, RestorePhase},

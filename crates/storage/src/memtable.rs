@@ -218,10 +218,11 @@ impl Memtable {
         }
     }
 
-    /// Returns the next memtable, with room for as many keys, which avoids rehashing on the lane.
+    /// Returns the next memtable, with room for as many keys and workloads, which avoids rehashing on the lane.
     pub fn create_successor(&self) -> Self {
         let mut successor = Self::new(&self.pools, self.get_output_range().end);
         successor.keys.reserve(self.keys.len());
+        successor.slots = Slots::with_capacity(self.slots.len());
         successor
     }
 
@@ -278,9 +279,7 @@ impl Memtable {
             tails: slot.get_tails(),
             state: &self.workload_states[state_range],
         });
-        let mut rows: Vec<_> = rows.collect();
-        rows.sort_unstable_by_key(|row| row.workload);
-        rows
+        rows.collect()
     }
 
     /// Stores the state that `write_state` appends to a buffer.

@@ -40,6 +40,11 @@ pub(crate) struct Slots {
 }
 
 impl Slots {
+    pub fn with_capacity(count: usize) -> Self {
+        let indexes = hashbrown::HashMap::with_capacity(count);
+        Self { indexes, slots: Vec::with_capacity(count), state_ranges: Vec::with_capacity(count) }
+    }
+
     pub fn len(&self) -> usize {
         self.slots.len()
     }
@@ -76,9 +81,12 @@ impl Slots {
         self.state_ranges[index] = range;
     }
 
-    /// Returns each workload with its slot and the range of its state, in no particular order.
+    /// Returns each workload with its slot and the range of its state, sorted by workload.
     pub fn iter(&self) -> impl Iterator<Item = (u32, &Slot, Range<usize>)> {
-        self.indexes.iter().map(|(&workload, &index)| {
+        let mut indexes =
+            Vec::from_iter(self.indexes.iter().map(|(workload, index)| (*workload, *index)));
+        indexes.sort_unstable();
+        indexes.into_iter().map(|(workload, index)| {
             (workload, &self.slots[index as usize], self.state_ranges[index as usize].clone())
         })
     }

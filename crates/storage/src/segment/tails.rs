@@ -4,8 +4,6 @@
 //! nothing for the others. Their tails are those of the previous segment. A base, the result of a
 //! final merge and each segment in format version 1 list all workloads, which bounds that search.
 
-use std::collections::BTreeMap;
-
 use super::{Access, Root, Segment, SegmentReader};
 use crate::{
     StorageError,
@@ -102,15 +100,18 @@ pub(crate) fn read_all_tails(segments: &[Segment]) -> Result<Vec<Tails>, Storage
 
 /// Returns the tails that `segments` list as changed, sorted by workload index.
 pub(super) fn read_changed_tails(segments: &[Segment]) -> Result<Vec<(u32, Tails)>, StorageError> {
-    let mut changes = BTreeMap::new();
-    for segment in segments {
+    let mut changes = Vec::new();
+    for segment in segments.iter().rev() {
         let mut reader = SegmentReader::new(segment, Access::Bulk);
         let handle = segment.changed_tails.expect("the caller passes segments with changed tails");
         for (_, handle) in reader.read_list::<ChangedPage>(&handle)?.iter() {
             changes.extend(reader.read_list::<(u32, Tails)>(handle)?.iter().copied());
         }
     }
-    Ok(changes.into_iter().collect())
+    // The sort is stable and merges the segments' sorted runs, so each workload's newest tails come first.
+    changes.sort_by_key(|(workload, _)| *workload);
+    changes.dedup_by_key(|(workload, _)| *workload);
+    Ok(changes)
 }
 
 /// `changes` is sorted by workload index.
