@@ -188,6 +188,7 @@ impl Profile {
                 max_file_size_bytes: 128 << 10,
                 reserve_file_size_bytes: 1 << 20,
                 max_retained_bytes: scheduler.draw_item(&[1 << 20, 4 << 20]),
+                max_pending_frame_count: 4,
                 scrub_interval: Duration::from_secs(1),
                 ..WalConfig::new(format!("{DATA_DIRECTORY}/wal"))
             },

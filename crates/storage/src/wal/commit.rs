@@ -20,8 +20,6 @@ use super::{
 
 /// A frame takes no further batch once it has this size.
 const TARGET_FRAME_BYTES: usize = 4 << 20;
-/// Equals the number of threads for [`JobClass::Commit`]. See `journal/concurrent-wal-writes.md`.
-const MAX_PENDING_FRAME_COUNT: usize = 4;
 
 #[derive(Default)]
 pub(super) struct Queue {
@@ -30,7 +28,8 @@ pub(super) struct Queue {
     pub last_ticket: u64,
     /// By writer index.
     pub wakers: Vec<Waker>,
-    pub allows_concurrent_writes: bool,
+    /// The limit on the frames in flight, once they may have the latest format.
+    pub max_pending_count: Option<usize>,
     /// The commit jobs that are queued or running.
     pub job_count: usize,
     /// Whether a job has not yet looked for batches, so that new ones need no other job.
@@ -44,7 +43,7 @@ pub(super) struct Queue {
 
 impl Queue {
     fn get_max_job_count(&self) -> usize {
-        if self.allows_concurrent_writes { MAX_PENDING_FRAME_COUNT } else { 1 }
+        self.max_pending_count.unwrap_or(1)
     }
 
     /// Returns whether the caller must call [`spawn_commit_job`].
@@ -131,7 +130,7 @@ fn begin_write(shared: &Shared) -> Result<Option<FrameWrite>, WalError> {
         return Ok(None);
     }
     let version =
-        if queue.allows_concurrent_writes { WAL_FORMAT_VERSION } else { SERIAL_FORMAT_VERSION };
+        if queue.max_pending_count.is_some() { WAL_FORMAT_VERSION } else { SERIAL_FORMAT_VERSION };
     let mut batches = queue.take_batches();
     drop(queue);
     let mut placement = pipeline.place_frame(shared, &mut batches, version)?;

@@ -23,6 +23,8 @@ pub(super) struct WalFile {
     /// An erasure writes zeros up to this offset, over frames or over space that is only allocated.
     /// The file has only zeros after it.
     pub dirty_end: u64,
+    /// The space from this offset on may be only allocated, so that a write changes file system metadata.
+    pub written_end: u64,
 }
 
 pub(super) fn is_disk_full(error: &io::Error) -> bool {
@@ -44,7 +46,8 @@ impl WalFile {
         file_system.sync_directory(path.parent().expect("a WAL file lies in the WAL directory"))?;
         let handle = file_system.open_file(path, WriteMode::DirectSynchronous)?;
         let dirty_end = if needs_zeros && !has_zeros { size_bytes } else { 0 };
-        Ok(Self { path: path.into(), handle, size_bytes, dirty_end })
+        let written_end = if needs_zeros || has_zeros { size_bytes } else { 0 };
+        Ok(Self { path: path.into(), handle, size_bytes, dirty_end, written_end })
     }
 
     /// Durably extends the file to `size_bytes`, unless it has that size. Returns false on a full disk.

@@ -115,6 +115,7 @@ impl Index {
             let is_expired = Some(*entry.key()) <= self.expired_sequence;
             let RetainedFile { mut file, written_bytes } = entry.remove();
             file.dirty_end = file.dirty_end.max(written_bytes);
+            file.written_end = file.written_end.max(written_bytes);
             self.spares.add_file(file, if is_expired { 0 } else { written_bytes });
         }
         self.expired_sequence.take_if(|sequence| *sequence < first_retained_sequence);

@@ -2,7 +2,7 @@
 //!
 //! The log is a sequence of checksummed, block-aligned frames in a pool of pre-written files that
 //! are recycled. One frame holds the batches that all lanes submitted since the previous one, and is
-//! made durable by one `O_DIRECT | O_DSYNC` write. Up to four such writes are in flight.
+//! made durable by one `O_DIRECT | O_DSYNC` write. Several such writes can be in flight.
 //!
 //! # Invariants
 //!
@@ -81,6 +81,9 @@ pub struct WalConfig {
     /// Past this size [`Wal::list_groups_to_checkpoint`] names the groups that pin the oldest
     /// file. Lowered to a quarter of the usable space on a small disk.
     pub max_retained_bytes: u64,
+    /// The limit on the frames in flight after [`Wal::allow_concurrent_writes`]. More than two cost CPU
+    /// time and gain nothing; see `journal/concurrent-wal-writes.md`.
+    pub max_pending_frame_count: usize,
     /// The time between the verifications of two files.
     pub scrub_interval: Duration,
 }
@@ -93,6 +96,7 @@ impl WalConfig {
             max_file_size_bytes: 64 << 20,
             reserve_file_size_bytes: 32 << 20,
             max_retained_bytes: 1 << 30,
+            max_pending_frame_count: 2,
             scrub_interval: Duration::from_secs(30),
         }
     }
@@ -238,7 +242,7 @@ impl Wal {
 
     /// Lets several frames be in flight from now on. Releases up to 0.4 cannot read those frames.
     pub fn allow_concurrent_writes(&self) {
-        self.0.queue.lock().allows_concurrent_writes = true;
+        self.0.queue.lock().max_pending_count = Some(self.0.config.max_pending_frame_count);
     }
 
     /// Declares that a durable checkpoint covers the group's entries up to `through_index`. Must

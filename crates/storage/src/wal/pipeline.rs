@@ -48,7 +48,7 @@ struct PendingFrame {
 
 pub(super) enum Placement {
     Placed(FrameWrite),
-    /// The frame needs another or a larger file, and must wait for those in flight.
+    /// The frame needs another or a larger file, or unwritten space, and must wait for those in flight.
     Blocked,
     DiskFull,
 }
@@ -121,8 +121,11 @@ impl Pipeline {
             if can_retire_files && batches.is_empty() { 0 } else { RESERVED_BYTES };
         let size_bytes = encoder.get_padded_size_bytes() + reserved_bytes;
         let fits = current.as_ref().is_some_and(|(file, end)| end + size_bytes <= file.size_bytes);
+        // Concurrent synchronous writes that change metadata stall for tens of milliseconds on ext4.
+        let is_overwrite =
+            current.as_ref().is_some_and(|(file, end)| end + size_bytes <= file.written_end);
 
-        let space = if fits && !is_obsolete {
+        let space = if fits && !is_obsolete && (is_overwrite || self.is_empty()) {
             current
         } else if self.is_empty() {
             find_space(shared, current, size_bytes, &mut encoder, batches)?

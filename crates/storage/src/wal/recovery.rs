@@ -72,7 +72,7 @@ fn open_wal_file(path: PathBuf, file_system: &dyn FileSystem) -> Result<ScannedF
         file_system.open_file(&path, WriteMode::DirectSynchronous).map_err(attach_path(&path))?;
     let size_bytes = handle.get_size_bytes().map_err(attach_path(&path))?;
     let size_bytes = size_bytes - size_bytes % BLOCK_SIZE_BYTES as u64;
-    let file = WalFile { path, handle, size_bytes, dirty_end: size_bytes };
+    let file = WalFile { path, handle, size_bytes, dirty_end: size_bytes, written_end: size_bytes };
     let first_block = file.read_prefix(size_bytes.min(BLOCK_SIZE_BYTES as u64))?;
     let first_header = Header::decode(&first_block).map(|header| header.label);
     match first_header {
@@ -177,6 +177,7 @@ fn scan_directory(directory: &Path, file_system: &dyn FileSystem) -> Result<Scan
         }
         let content = content.unwrap_or_else(|| read_file(file, &mut Default::default()))?;
         (*frames, file.dirty_end) = (content.frames, content.dirty_end);
+        file.written_end = content.dirty_end;
         last_valid_header = last_valid_header.or(frames.last().map(|frame| frame.label));
         let last_sequence = last_valid_header.map_or(0, |last| last.sequence);
         let headers = content.headers.into_iter().filter(|(_, label)| {

@@ -35,6 +35,7 @@ impl Harness {
             max_file_size_bytes: 64 << 10,
             reserve_file_size_bytes: 0,
             max_retained_bytes: 256 << 10,
+            max_pending_frame_count: 4,
             scrub_interval: Duration::from_secs(1),
             ..WalConfig::new(directory)
         }

@@ -106,6 +106,17 @@ fn writes_the_first_frame_of_a_file_alone() {
 }
 
 #[test]
+fn keeps_one_frame_in_flight_in_space_that_is_only_allocated() {
+    let (disk, mut harness) = create_log(1);
+    harness.wal.allow_concurrent_writes();
+    harness.wal.0.index.lock().files.get_mut(&1).unwrap().file.written_end = 0;
+    let write = harness.begin_write(2, 1).unwrap();
+    assert!(harness.begin_write(3, 1).is_none());
+    write();
+    assert_eq!((harness.get_durable_ticket(), count_recovered_entries(&disk)), (3, 3));
+}
+
+#[test]
 fn repeats_a_frame_that_lacked_space_after_its_successor_is_durable() {
     let (disk, mut harness, [second, third, fourth]) = create_log_with_pending_writes();
     third();
