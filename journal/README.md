@@ -144,4 +144,5 @@ The figures are those of their time. `bugs/` has one file for each investigated 
 - [Splitting the log node, and one session for each application](source-layout.md)
 - [The format of shared tables, and how a guest reads one](table-format.md)
 - [The cost of idle applications, subscriptions and tokens](idle-costs.md)
+- [Shared tables in the cluster](tables.md)
 - [Three kinds of page](manual.md)

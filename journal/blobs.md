@@ -66,7 +66,7 @@ a collection that ignores references, and a backup without blobs.
 
 ## What remains
 
-- A group never releases a blob. Shared tables need an entry that does, and an expiry in the archive.
+- The archive never deletes a blob.
 - A blob is held in memory whole while a client uploads it, and while the backup or a restore copies it. Fetches, reads and scrubs hold at most
   2 MiB of it; digests of its blocks replaced a cache of the whole content.
 - A blob's source paces nothing, and relies on its readers.

@@ -1,4 +1,4 @@
-//! An agent's outstanding reads from one shard: histories, snapshot chunks and modules.
+//! An agent's outstanding reads from one shard: histories, snapshot chunks, modules and tables.
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -14,6 +14,7 @@ use tailfold_protocol::{
     message::{Message, Request, Response},
     shard::{ShardRequest, ShardResponse, WorkloadQuery, WorkloadRef},
     shortest_first::ShortestFirstQueue,
+    table::TableQuery,
 };
 
 use crate::{
@@ -26,6 +27,8 @@ const MAX_HISTORY_REQUESTS: usize = 64;
 const MAX_RESERVED_BYTES: usize = 4 << 20;
 /// An application's outstanding chunk requests in a shard, by [`Priority`].
 const MAX_CHUNK_REQUESTS: [usize; 2] = [16, 4];
+/// An application's outstanding reads of tables in a shard.
+const MAX_TABLE_REQUESTS: usize = 2;
 /// The answer size on the main connection. Longer histories continue on the bulk connection.
 const FIRST_PAGE_BYTES: u32 = 128 << 10;
 const BULK_PAGE_BYTES: u32 = 1 << 20;
@@ -45,6 +48,11 @@ pub enum Resource {
         offset: ChunkOffset,
         priority: Priority,
         remaining_count: usize,
+    },
+    /// The range of a blob is chosen when the request is sent.
+    Table {
+        app: AppId,
+        query: TableQuery,
     },
 }
 
@@ -80,6 +88,7 @@ pub struct Fetcher {
     queued: BTreeMap<(Priority, AppId), ShortestFirstQueue<Resource>>,
     /// The modules that the shard needs, and of which it has no request outstanding.
     needed_modules: BTreeSet<(AppId, DeploymentId)>,
+    needed_tables: BTreeSet<(AppId, TableQuery)>,
     sent: BTreeMap<RequestId, (Resource, MonotonicTime)>,
     last_request_id: RequestId,
     /// What the bulk connection had received at the last poll, and when that count last changed.
@@ -154,11 +163,30 @@ impl Fetcher {
                 .entry((priority, app))
                 .or_default()
                 .push(remaining_count as u64, resource),
-            Resource::Module { .. } if self.sent.values().any(|(sent, _)| *sent == resource) => {}
+            Resource::Module { .. } | Resource::Table { .. }
+                if self.sent.values().any(|(sent, _)| *sent == resource) => {}
             Resource::Module { app, deployment } => {
                 self.needed_modules.insert((app, deployment));
             }
+            Resource::Table { app, query } => {
+                self.needed_tables.insert((app, query));
+            }
         }
+    }
+
+    pub fn is_reading_tables(&self) -> bool {
+        !self.needed_tables.is_empty()
+            || self.sent.values().any(|(sent, _)| matches!(sent, Resource::Table { .. }))
+    }
+
+    /// Returns the subject and the time of request `id`, if it reads a table.
+    pub fn take_table_request(
+        &mut self,
+        id: RequestId,
+    ) -> Option<((AppId, TableQuery), MonotonicTime)> {
+        let &(Resource::Table { app, query }, sent_at) = self.sent.get(&id)? else { return None };
+        self.sent.remove(&id);
+        Some(((app, query), sent_at))
     }
 
     /// Removes the workload's queued requests of `priority`, and returns them.
@@ -219,7 +247,7 @@ impl Fetcher {
         if received_bytes != self.progress.0 {
             self.progress = (received_bytes, now);
         }
-        let Self { queued, needed_modules, sent, last_request_id, .. } = self;
+        let Self { queued, needed_modules, needed_tables, sent, last_request_id, .. } = self;
         let mut send_request = |sent: &mut BTreeMap<_, _>,
                                 network: &mut dyn Network,
                                 (connection, group),
@@ -246,6 +274,19 @@ impl Fetcher {
                 );
             }
             range.is_none()
+        });
+        needed_tables.retain(|&(app, query)| {
+            let is_own = |(sent, _): &&(Resource, _)| matches!(sent, Resource::Table { app: other, .. } if *other == app);
+            if sent.values().filter(is_own).count() >= MAX_TABLE_REQUESTS {
+                return true;
+            } else if !host.tables.is_needed(app, query) {
+                return false;
+            }
+            let Some(connection) = port.open_bulk(now, network) else { return true };
+            let Some(claimed) = host.tables.claim_query(now, (port.shard, app), query) else { return true };
+            let request = ShardRequest::ReadTables { app, query: claimed };
+            send_request(sent, network, (connection, port.shard), Resource::Table { app, query }, request);
+            false
         });
         for (&key @ (priority, _), queue) in queued {
             let is_same_queue = |(sent, _): &&(Resource, _)| sent.find_chunk_queue() == Some(key);
@@ -295,6 +336,7 @@ impl Fetcher {
         self.histories.is_empty()
             && self.queued.is_empty()
             && self.needed_modules.is_empty()
+            && self.needed_tables.is_empty()
             && self.sent.is_empty()
     }
 }

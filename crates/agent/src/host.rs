@@ -29,9 +29,21 @@ use crate::{
 
 /// The result of a job.
 pub enum Completion {
-    Compiled { key: Digest, result: Result<Program, RuntimeError> },
-    Workload { shard: GroupId, workload: WorkloadIndex, result: JobResult },
+    Compiled {
+        key: Digest,
+        result: Result<Program, RuntimeError>,
+    },
+    Workload {
+        shard: GroupId,
+        workload: WorkloadIndex,
+        result: JobResult,
+    },
     Refolded(RefoldJobResult),
+    /// `size_bytes` is that of all tables of `app`.
+    TablesInserted {
+        app: AppId,
+        size_bytes: usize,
+    },
 }
 
 /// What a job of the guest pool returns to its slot.
@@ -87,6 +99,7 @@ pub struct Host {
     /// Wait for [`Self::free_instances`].
     pub discarded_instances: Vec<WorkloadInstance>,
     pub module_downloads: crate::module_downloads::ModuleDownloads,
+    pub tables: crate::tables::HostTables,
     runtime: Runtime,
     executor: Arc<dyn Executor>,
     /// By deployment digest. `None` during compilation.
@@ -139,6 +152,7 @@ impl Host {
             runtime,
             executor,
             module_downloads: Default::default(),
+            tables: Default::default(),
             programs: BTreeMap::new(),
             compilation_count: 0,
             is_eviction_due: false,

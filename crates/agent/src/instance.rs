@@ -10,7 +10,9 @@ use tailfold_protocol::{
     records::InputRecord,
     timer::FoldPoint,
 };
-use tailfold_runtime::{CapturedSnapshot, Program, ReplayCost, RuntimeError, Workload};
+use tailfold_runtime::{
+    CapturedSnapshot, MissingTableData, Program, ReplayCost, RuntimeError, Workload,
+};
 
 use crate::{
     StateObserver, StateOrigin, delta_queue::DeltaRun, inputs::InputRun,
@@ -47,6 +49,8 @@ pub struct WorkloadInstance {
     pub completed_capture: Option<Box<CapturedSnapshot>>,
     /// Carries the answer of a query from its job to the event loop.
     pub query_result: Option<Box<(LiveQuery, QueryAnswer)>>,
+    /// Why the last transaction did not happen.
+    pub missing_table_data: Option<Box<MissingTableData>>,
 }
 
 /// A bounded amount of folding.
@@ -90,6 +94,7 @@ impl WorkloadInstance {
             is_capturing: false,
             completed_capture: None,
             query_result: None,
+            missing_table_data: None,
         }
     }
 
@@ -146,9 +151,17 @@ impl WorkloadInstance {
     ) -> Result<FoldCost, RuntimeError> {
         let outputs = self.results.get_output_buffer();
         let previous_bytes = outputs.len();
-        let Some(outcome) = self.workload.try_transaction(input, 0, outputs, gas_allowance)? else {
-            let wasted_ns = estimate_gas_ns(gas_allowance) + REJECTION_NS;
-            return Ok(FoldCost { wasted_ns, ..FoldCost::default() });
+        let outcome = match self.workload.try_transaction(input, 0, outputs, gas_allowance) {
+            Ok(Some(outcome)) => outcome,
+            Ok(None) => {
+                let wasted_ns = estimate_gas_ns(gas_allowance) + REJECTION_NS;
+                return Ok(FoldCost { wasted_ns, ..FoldCost::default() });
+            }
+            Err(RuntimeError::TableUnavailable(missing)) => {
+                self.missing_table_data = Some(Box::new(missing));
+                return Ok(FoldCost { total_ns: REJECTION_NS, ..FoldCost::default() });
+            }
+            Err(error) => return Err(error),
         };
         self.observer.inspect(|observe| observe(&mut self.workload, StateOrigin::Fold));
         let (effects, position) = (self.workload.take_effects(), self.workload.get_position());
@@ -212,7 +225,7 @@ impl WorkloadInstance {
         let measurement =
             self.select_cpu_clock().map(|read_cpu_time| (read_cpu_time, read_cpu_time()));
         while let Some(input) = task.run.seek_input(self.get_offset()) {
-            let mut gas_allowance = task.gas_allowance;
+            let (mut gas_allowance, migration_count) = (task.gas_allowance, task.migrations.len());
             while let Some((boundary, program)) =
                 task.migrations.pop_front_if(|(next, _)| self.workload.is_at_boundary(next, &input))
             {
@@ -226,6 +239,10 @@ impl WorkloadInstance {
                 gas_allowance = u64::MAX;
             }
             let added = self.run_transaction(&input, gas_allowance)?;
+            let has_migrated = task.migrations.len() < migration_count;
+            if let Some(missing) = self.missing_table_data.take_if(|_| has_migrated) {
+                return Err(RuntimeError::TableUnavailable(*missing));
+            }
             assert!(
                 added.input_count == 0 || task.migrations.is_empty(),
                 "input {} was folded before its migrations",
@@ -238,7 +255,7 @@ impl WorkloadInstance {
             cost.wasted_ns = added.wasted_ns;
             if self.get_offset() >= task.limit
                 || cost.total_ns >= task.budget_ns
-                || cost.wasted_ns > 0
+                || added.transaction_count == 0
                 || self.results.is_full()
             {
                 break;

@@ -33,6 +33,7 @@ mod scope;
 mod shard;
 mod slot;
 mod sweeper;
+mod tables;
 mod uncommitted_results;
 mod uploader;
 mod utilization;

@@ -216,6 +216,10 @@ impl Agent {
                         self.shards.values_mut().for_each(Shard::handle_compilation);
                     }
                 }
+                Completion::TablesInserted { app, size_bytes } => {
+                    self.host.handle_table_insertion(app, size_bytes);
+                    self.shards.values_mut().for_each(Shard::handle_table_insertion);
+                }
                 Completion::Refolded(result) => self.host.handle_refold_result(now, result),
                 Completion::Workload { shard, workload, result } => {
                     if let JobResult::Returned { request, .. } = result {
@@ -323,6 +327,7 @@ impl Agent {
         self.host.evict_programs(MAX_CACHED_PROGRAMS, || {
             self.shards.values().flat_map(Shard::list_recent_programs).copied().collect()
         });
+        self.host.evict_tables(now);
     }
 }
 

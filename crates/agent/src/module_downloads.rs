@@ -9,7 +9,9 @@ use tailfold_protocol::{
 };
 
 /// Another shard continues a download whose last request is this old, because a leader can be frozen.
-const SHARD_CHANGE_DELAY: Duration = Duration::from_millis(200);
+pub const SHARD_CHANGE_DELAY: Duration = Duration::from_millis(200);
+
+const ABANDONMENT_DELAY: Duration = Duration::from_secs(60);
 
 struct Download {
     content: BlobDownload,
@@ -17,9 +19,13 @@ struct Download {
     requested_at: MonotonicTime,
 }
 
-/// By program key.
 #[derive(Default)]
-pub struct ModuleDownloads(BTreeMap<Digest, Download>);
+pub struct ModuleDownloads {
+    /// By program key, or by the digest of a table's blob.
+    downloads: BTreeMap<Digest, Download>,
+    /// Has the size of the ranges at the last [`Self::complete_download`].
+    predecessor: BlobDownload,
+}
 
 impl ModuleDownloads {
     /// Returns the offset and the length that `shard` should request, unless another shard reads the module.
@@ -30,8 +36,8 @@ impl ModuleDownloads {
         shard: GroupId,
     ) -> Option<(u64, u32)> {
         let create_download =
-            || Download { content: BlobDownload::default(), shard, requested_at: now };
-        let download = self.0.entry(key).or_insert_with(create_download);
+            || Download { content: self.predecessor.create_successor(), shard, requested_at: now };
+        let download = self.downloads.entry(key).or_insert_with(create_download);
         if download.shard != shard {
             (now >= download.requested_at + SHARD_CHANGE_DELAY).then_some(())?;
         }
@@ -46,7 +52,7 @@ impl ModuleDownloads {
         range: &BlobRange,
         duration: Duration,
     ) -> Result<Option<Bytes>, Error> {
-        match self.0.get_mut(key) {
+        match self.downloads.get_mut(key) {
             Some(Download { content, .. }) if content.get_next_range().0 == range.offset => {
                 content.add_range(range, duration)
             }
@@ -55,6 +61,17 @@ impl ModuleDownloads {
     }
 
     pub fn remove_download(&mut self, key: &Digest) {
-        self.0.remove(key);
+        self.downloads.remove(key);
+    }
+
+    /// Removes a download, and lets the next ones start with the size of its ranges.
+    pub fn complete_download(&mut self, key: &Digest) {
+        if let Some(download) = self.downloads.remove(key) {
+            self.predecessor = download.content.create_successor();
+        }
+    }
+
+    pub fn remove_abandoned(&mut self, now: MonotonicTime) {
+        self.downloads.retain(|_, download| now < download.requested_at + ABANDONMENT_DELAY);
     }
 }

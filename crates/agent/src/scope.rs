@@ -47,6 +47,7 @@ pub struct Scope<'a> {
     pub usage: &'a mut ApplicationTable<Usage>,
     pub shard_load: &'a mut ShardLoad,
     pub catalog: &'a mut Catalog,
+    pub tables: &'a mut crate::tables::ShardTables,
 }
 
 impl Scope<'_> {

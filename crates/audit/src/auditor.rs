@@ -22,6 +22,7 @@ use crate::{
     admission::{Admission, RequestLimit},
     replay_pool::{ReplayPool, Reservation},
     source::WorkloadSource,
+    tables::{TableCache, TableLoader},
 };
 
 /// State queries and explanations. Of this and the next limits, one token gets half.
@@ -61,6 +62,7 @@ struct Resources {
     scan_limit: RequestLimit,
     /// Oldest first.
     programs: Mutex<VecDeque<LoadedProgram>>,
+    tables: TableCache,
 }
 
 /// Answers audit requests with bounded concurrency. Clones share the limits and the module cache.
@@ -152,6 +154,7 @@ impl Auditor {
                 MAX_CONCURRENT_SCANS,
             ),
             programs: Mutex::default(),
+            tables: TableCache::default(),
         });
         Self { resources, reservation }
     }
@@ -197,6 +200,10 @@ impl Auditor {
             token: self.reservation.requester.token.clone(),
             key: key.map(Into::into),
         }
+    }
+
+    pub(crate) fn create_table_loader(&self, source: &WorkloadSource) -> TableLoader {
+        self.resources.tables.create_loader(source)
     }
 
     pub(crate) fn get_pool(&self) -> &ReplayPool {

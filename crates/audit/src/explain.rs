@@ -16,6 +16,7 @@ use crate::{
     source::WorkloadSource,
     span::Span,
     state_diff::{Value, list_changes, measure_change, parse_state},
+    tables::TracedRead,
 };
 
 /// An explanation ends early once its records, query results and changes reach this size.
@@ -34,7 +35,8 @@ struct Explainer {
 }
 
 impl Explainer {
-    fn new(replay: Replay) -> Result<Self, AuditError> {
+    fn new(mut replay: Replay) -> Result<Self, AuditError> {
+        replay.trace_table_reads();
         let mut explainer =
             Self { replay, state: None, inputs: Vec::new(), examined_bytes: 0, held_bytes: 0 };
         explainer.state = explainer.query_state()?;
@@ -77,6 +79,7 @@ impl Explainer {
             let transaction = self.replay.run_transaction(input)?;
             if transaction.timer.is_some() && self.examined_bytes >= MAX_EXAMINED_BYTES {
                 omitted_timer_count += 1;
+                self.replay.take_table_reads();
                 if self.replay.workload.find_due_timer(input).is_none() {
                     self.state = self.query_state()?;
                 }
@@ -129,6 +132,7 @@ impl Explainer {
             let transaction = self.replay.run_transaction(&input)?;
             if self.examined_bytes >= MAX_EXAMINED_BYTES {
                 omitted_timer_count += 1;
+                self.replay.take_table_reads();
                 continue;
             }
             let explained = self.explain_transaction(&input, &transaction, output_offset)?;
@@ -173,7 +177,9 @@ impl Explainer {
             }
             None => (input.data, CauseReport::from_input(input)),
         };
-        let result_bytes = self.replay.count_result_bytes(transaction);
+        let reads = self.replay.take_table_reads();
+        let result_bytes = self.replay.count_result_bytes(transaction)
+            + reads.iter().map(TracedRead::count_bytes).sum::<usize>();
         let size_bytes = size_of::<ExplainedInput>() + data.len() + result_bytes + change_bytes;
         self.examined_bytes += size_bytes;
         self.held_bytes += size_bytes;
@@ -198,6 +204,7 @@ impl Explainer {
             deployment: deployment.id,
             module_hash: deployment.module_hash,
             gas_used: transaction.outcome.gas_used,
+            lookups: reads.iter().map(TracedRead::build_report).collect(),
             output_offset,
             outputs,
             rejection_detail,

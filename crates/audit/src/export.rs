@@ -1,14 +1,15 @@
 //! Writes one workload's period to a self-contained file, and verifies such a file.
 
 use std::{
-    collections::VecDeque,
+    collections::{BTreeSet, VecDeque},
     io::{self, Read, Write},
+    sync::Arc,
 };
 
 use tailfold_client::Client;
 use tailfold_protocol::{
     Error, OutputOffset, Timestamp,
-    effect::EncodedCause,
+    effect::{EncodedCause, InputMarks},
     pause::Skip,
     records::{InputBatch, InputRecord},
     step::Position,
@@ -16,12 +17,13 @@ use tailfold_protocol::{
 use tailfold_runtime::{Runtime, Workload};
 
 use crate::{
-    AuditError, Auditor, Period, WorkloadVerification,
+    AuditError, Auditor, Period, TableVersionReport, WorkloadVerification,
     export_file::{Frame, FrameReader, FrameWriter},
     period::PeriodHistory,
     replay::{PendingMigration, Replay, create_mismatch, get_first_input},
     source::WorkloadSource,
     span::Span,
+    table_evidence::{EvidenceWriter, ProvenTables},
 };
 
 fn describe_replay(
@@ -30,6 +32,7 @@ fn describe_replay(
     start: Position,
     [from_time, to_time]: [Option<Timestamp>; 2],
     replay: &mut Replay,
+    tables: BTreeSet<TableVersionReport>,
 ) -> WorkloadVerification {
     let end = replay.workload.get_position();
     WorkloadVerification {
@@ -45,17 +48,19 @@ fn describe_replay(
         snapshot_count: replay.snapshot_count,
         chain_hash: end.chain_hash,
         state_digest: replay.workload.compute_state_digest(),
+        tables: tables.into_iter().collect(),
     }
 }
 
 /// Returns the frame of the timers that have led from `start` to `end` and precede the input of `span`. That
-/// input follows the period, so the frame has only what selects the timers.
+/// input follows the period, so the frame has only what selects the timers and their tables.
 fn build_closing_frame(span: &Span, start: OutputOffset, end: Position) -> Result<Frame, Error> {
     let (input, mut mark) = (get_first_input(&span.inputs)?, Vec::new());
-    let restored_time = input.cause.find_restored_time();
-    let cause = restored_time.map(|time| EncodedCause::default().mark_restored(time, &mut mark));
+    let InputMarks { restored_time, table_version, .. } = input.cause.get_marks();
+    let marks = InputMarks { restored_time, table_version, ..InputMarks::default() };
+    let cause = EncodedCause::default().with_marks(&marks, &mut mark);
     let mut inputs = InputBatch::default();
-    inputs.push(&InputRecord { data: &[], cause: cause.unwrap_or_default(), ..input });
+    inputs.push(&InputRecord { data: &[], cause, ..input });
     let outputs = span.select_outputs(start..end.output_tail)?;
     Ok(Frame::ClosingTimers { span: Span { inputs, outputs, snapshots: Vec::new() }, end })
 }
@@ -126,25 +131,34 @@ impl Auditor {
         let mut writer = write_frames(FrameWriter::new(writer), frames).await?;
 
         let mut reader = history.create_reader(history.range.clone(), true);
+        let mut evidence_writer = EvidenceWriter::default();
+        replay.trace_table_reads();
         while let Some(mut span) = reader.read_span().await? {
-            let replay_span = move || replay.replay_span(&span).map(|()| (replay, span));
-            (replay, span) = match history.auditor.run_job(replay_span).await {
-                // Trimmed outputs are omitted from a read, which then looks like a mismatch.
-                Err(AuditError::Mismatch { offset: requested, .. })
-                    if let first = source.count_inputs(None).await?
-                        && requested < first =>
-                {
-                    let last = history.committed.next_input_offset.max(first);
-                    return Err(AuditError::OffsetBeforeHorizon { requested, first, last });
-                }
-                result => result?,
+            let replay_span = move || {
+                replay.replay_span(&span)?;
+                let evidence = evidence_writer.build_evidence(&replay.take_table_reads())?;
+                Ok((replay, span, evidence_writer, evidence))
             };
+            let evidence;
+            (replay, span, evidence_writer, evidence) =
+                match history.auditor.run_job(replay_span).await {
+                    // Trimmed outputs are omitted from a read, which then looks like a mismatch.
+                    Err(AuditError::Mismatch { offset: requested, .. })
+                        if let first = source.count_inputs(None).await?
+                            && requested < first =>
+                    {
+                        let last = history.committed.next_input_offset.max(first);
+                        return Err(AuditError::OffsetBeforeHorizon { requested, first, last });
+                    }
+                    result => result?,
+                };
             if start.timer_count > 0
                 && get_first_input(&span.inputs)?.offset == start.next_input_offset
             {
                 span.outputs = span.select_outputs(start.output_tail..OutputOffset(u64::MAX))?;
             }
-            writer = write_frames(writer, vec![Frame::Span(span)]).await?;
+            let frames = evidence.map(Frame::Tables).into_iter().chain([Frame::Span(span)]);
+            writer = write_frames(writer, frames.collect()).await?;
         }
         if let Some((span, time)) = opened.read_closing_span(&replay).await? {
             let committed = history.committed;
@@ -152,20 +166,26 @@ impl Auditor {
                 let output_start = replay.workload.get_position().output_tail;
                 replay.fire_timers(&get_first_input(&span.inputs)?, time, &committed)?;
                 replay.check_timer_outputs(&span)?;
-                Ok((
-                    build_closing_frame(&span, output_start, replay.workload.get_position())?,
-                    replay,
-                ))
+                let evidence = evidence_writer.build_evidence(&replay.take_table_reads())?;
+                let mut frames = Vec::from_iter(evidence.map(Frame::Tables));
+                frames.push(build_closing_frame(
+                    &span,
+                    output_start,
+                    replay.workload.get_position(),
+                )?);
+                Ok((frames, replay, evidence_writer))
             };
-            let frame;
-            (frame, replay) = history.auditor.run_job(fire_timers).await?;
-            writer = write_frames(writer, vec![frame]).await?;
+            let frames;
+            (frames, replay, evidence_writer) = history.auditor.run_job(fire_timers).await?;
+            writer = write_frames(writer, frames).await?;
         }
         replay.check_committed_position(&history.committed)?;
         let position = replay.workload.get_position();
         let report = history
             .auditor
-            .run_job(move || Ok(describe_replay(app, key, start, times, &mut replay)))
+            .run_job(move || {
+                Ok(describe_replay(app, key, start, times, &mut replay, evidence_writer.versions))
+            })
             .await?;
         write_frames(writer, vec![Frame::End { position, state_digest: report.state_digest }])
             .await?;
@@ -209,8 +229,14 @@ pub fn verify_export(
     let mut replay = Replay::new(workload, migrations);
     replay.workload.set_skips(&skips);
     replay.workload.set_key(key.as_str());
+    let (mut tables, mut versions) = (Arc::new(ProvenTables::default()), BTreeSet::new());
+    replay.workload.set_table_source(tables.clone());
     loop {
         match reader.read_frame()? {
+            Frame::Tables(evidence) => {
+                tables = tables.read_successor(evidence, &mut versions)?.into();
+                replay.workload.set_table_source(tables.clone());
+            }
             Frame::Span(span) if span.outputs.is_some() => replay.replay_span(&span)?,
             Frame::ClosingTimers { span, end } => {
                 let time = times[1].ok_or_else(|| create_error("the time of the period's end"))?;
@@ -223,7 +249,8 @@ pub fn verify_export(
             }
             Frame::End { position, state_digest } => {
                 replay.check_position(&position, "the end of the file")?;
-                let report = describe_replay(app, key, snapshot.position, times, &mut replay);
+                let report =
+                    describe_replay(app, key, snapshot.position, times, &mut replay, versions);
                 if report.state_digest != state_digest {
                     return Err(create_mismatch(
                         report.to_offset,

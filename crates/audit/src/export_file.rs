@@ -17,7 +17,7 @@ use tailfold_protocol::{
     version::FormatVersion,
 };
 
-use crate::{AuditError, span::Span};
+use crate::{AuditError, span::Span, table_evidence::TableEvidence};
 
 const MAGIC: &[u8; 15] = b"tailfold export";
 /// Limits a frame before and after compression. A span holds the outputs of all timers before an
@@ -60,6 +60,8 @@ pub enum Frame {
         /// The position after the timers.
         end: Position,
     },
+    /// Precedes a `Span` or the `ClosingTimers` whose transactions read tables.
+    Tables(TableEvidence),
 }
 
 pub struct FrameWriter<W> {

@@ -18,7 +18,7 @@ use tailfold_runtime::{RuntimeError, Workload};
 use tokio::time::{Instant, sleep};
 
 use crate::{
-    AuditError, Auditor, Period, StatePoint,
+    AuditError, Auditor, Period, StatePoint, TableLoader,
     auditor::LoadedProgram,
     deferred_job::DeferredJob,
     replay::{PendingMigration, Replay, create_mismatch},
@@ -206,6 +206,10 @@ impl WorkloadHistory {
         self.auditor.load_program(deployment, module).await
     }
 
+    pub fn create_table_loader(&self) -> TableLoader {
+        self.auditor.create_table_loader(&self.source)
+    }
+
     pub fn create_reader(&self, range: Range<InputOffset>, includes_snapshots: bool) -> SpanReader {
         let (first_compared_offset, output_tail) = (self.first_offset, self.committed.output_tail);
         let options = ReadOptions { first_compared_offset, output_tail, includes_snapshots };
@@ -316,10 +320,11 @@ impl WorkloadHistory {
 
         let migrations = self.load_migrations(start..end).await?;
         let (key, skips, committed) = (self.source.key.clone(), self.skips.clone(), self.committed);
+        let tables = self.create_table_loader();
         let job = self.prepare_workload(snapshot, deltas).await?.add_step(move |mut workload| {
             workload.set_skips(&skips);
             workload.set_key(key.as_str());
-            Ok(Replay::new(workload, migrations))
+            Ok(Replay::new(workload, migrations).with_tables(tables))
         });
         let job = job.add_spans(&self.auditor, reader, Replay::replay_span).await?;
         Ok(job.add_step(move |replay| {

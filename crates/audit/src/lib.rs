@@ -31,6 +31,8 @@ mod span;
 mod state;
 mod state_diff;
 mod states;
+mod table_evidence;
+mod tables;
 mod trial;
 mod verify;
 
@@ -43,5 +45,6 @@ pub use crate::{
     export::verify_export,
     report::*,
     states::*,
+    tables::{LookupReport, TableLoader, TableVersionReport},
     trial::{CandidateFault, OutputDifference},
 };

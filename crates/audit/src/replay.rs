@@ -1,6 +1,6 @@
-//! Folds spans of history and compares the result with what was committed. Performs no I/O.
+//! Folds spans of history and compares the result with what was committed. Reads nothing but tables.
 
-use std::collections::VecDeque;
+use std::{collections::VecDeque, sync::Arc};
 
 use tailfold_protocol::{
     Error, InputOffset, OutputOffset, Timestamp,
@@ -10,9 +10,13 @@ use tailfold_protocol::{
     records::{InputBatch, InputRecord, OutputBody, OutputRecord},
     step::{Position, SnapshotManifest, StepOutput},
 };
-use tailfold_runtime::{DueTimer, InputOutcome, Program, Workload};
+use tailfold_runtime::{DueTimer, InputOutcome, Program, RuntimeError, Workload};
 
-use crate::{AuditError, EffectReport, MigrationReport, Output, span::Span};
+use crate::{
+    AuditError, EffectReport, MigrationReport, Output,
+    span::Span,
+    tables::{TableLoader, TracedRead},
+};
 
 /// A deployment boundary that a replay has not reached yet.
 pub struct PendingMigration {
@@ -34,6 +38,10 @@ pub struct Replay {
     /// In order.
     pub migrations: VecDeque<PendingMigration>,
     pub snapshot_count: u64,
+    /// `None` if the workload's source of tables has all that it needs.
+    tables: Option<TableLoader>,
+    /// Present after [`Self::trace_table_reads`].
+    table_reads: Option<Vec<TracedRead>>,
     /// The `StepOutput` encodings of the last input and of the timers before it.
     outputs: Vec<u8>,
     /// Their `Effect` encodings.
@@ -94,7 +102,24 @@ impl Replay {
             effects,
             output_start,
             excluded_lengths,
+            tables: None,
+            table_reads: None,
         }
+    }
+
+    pub fn with_tables(mut self, tables: TableLoader) -> Self {
+        self.workload.set_table_source(Arc::new(tables.clone()));
+        Self { tables: Some(tables), ..self }
+    }
+
+    pub fn trace_table_reads(&mut self) {
+        self.workload.trace_table_reads();
+        self.table_reads = Some(Vec::new());
+    }
+
+    /// Returns each transaction's distinct reads since the last call.
+    pub fn take_table_reads(&mut self) -> Vec<TracedRead> {
+        self.table_reads.as_mut().map(std::mem::take).unwrap_or_default()
     }
 
     pub fn get_offset(&self) -> InputOffset {
@@ -141,7 +166,19 @@ impl Replay {
         self.run_migrations(input)?;
         let (timer, starts) =
             (self.workload.find_due_timer(input), (self.outputs.len(), self.effects.len()));
-        let outcome = self.workload.run_transaction(input, 0, &mut self.outputs)?;
+        let outcome = loop {
+            match (self.workload.run_transaction(input, 0, &mut self.outputs), &self.tables) {
+                (Err(RuntimeError::TableUnavailable(missing)), Some(tables)) => {
+                    tables.load_data(&missing)?
+                }
+                (result, _) => break result?,
+            }
+        };
+        if let Some((reads, tables)) = self.table_reads.as_mut().zip(self.tables.as_ref()) {
+            for read in self.workload.take_table_reads() {
+                reads.push(tables.trace_read(input.cause.get_marks().table_version, read)?);
+            }
+        }
         self.effects.extend(self.workload.take_effects());
         Ok(Transaction { timer, outcome, starts })
     }

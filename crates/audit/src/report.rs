@@ -8,7 +8,7 @@ use tailfold_protocol::{
     fault::FaultAction, origin::InputOrigin, records::OutputBody, release::Canary,
 };
 
-use crate::{CauseReport, EffectReport};
+use crate::{CauseReport, EffectReport, LookupReport, TableVersionReport};
 
 /// Selects one state of a workload.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -225,6 +225,9 @@ pub struct ExplainedInput {
     pub deployment: DeploymentId,
     pub module_hash: Digest,
     pub gas_used: u64,
+    /// The distinct reads of tables, in order.
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    pub lookups: Vec<LookupReport>,
     /// The output log offset of `outputs[0]`.
     pub output_offset: OutputOffset,
     pub outputs: Vec<Output>,
@@ -280,6 +283,9 @@ pub struct WorkloadVerification {
     /// The chain hash and the state digest at the period's end.
     pub chain_hash: Digest,
     pub state_digest: Digest,
+    /// The versions of tables that the period has read.
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    pub tables: Vec<TableVersionReport>,
 }
 
 /// The totals of a verification over all selected workloads.

@@ -110,10 +110,14 @@ impl Client {
         context.started_at.elapsed() <= retry_window
     }
 
+    pub(crate) fn allocate_change_id(&self) -> u64 {
+        self.shared.next_change_id.fetch_add(1, Ordering::Relaxed)
+    }
+
     pub(crate) fn begin_change(&self, actor: Option<String>) -> ChangeContext {
         ChangeContext {
             actor,
-            random_id: self.shared.next_change_id.fetch_add(1, Ordering::Relaxed),
+            random_id: self.allocate_change_id(),
             map: self.get_cluster_map(),
             started_at: Instant::now(),
             checked_deployment: None,

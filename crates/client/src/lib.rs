@@ -60,6 +60,7 @@ mod releases;
 mod restore_pause;
 mod subscription;
 mod subscription_budget;
+mod tables;
 
 pub use administration::{ClusterStatus, LogNodeStatus, generate_token};
 pub use backup::ClusterBackup;
@@ -81,6 +82,7 @@ pub use producer::{PendingAppend, Producer};
 pub use releases::CopyOptions;
 pub use restore_pause::{DRAIN_REMEDY, RestoreProgress, describe_drain, list_app_names};
 pub use subscription::{Start, SubscribeOptions, Subscription};
+pub use tables::{TableEdit, TableReader, TableReport, TableRow, build_table};
 
 pub use self::core::OutputChunk;
 

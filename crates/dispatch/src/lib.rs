@@ -27,6 +27,7 @@ mod router;
 mod slowness;
 mod supervision;
 mod sweep;
+mod table_announcements;
 mod upload_grants;
 mod workload_map;
 
@@ -169,6 +170,8 @@ pub struct Dispatcher {
     /// Until this time, a live query counts like a waiting input toward an outage.
     query_waits_until: MonotonicTime,
     deployment_count: usize,
+    /// The sum of the installed table sets' ids at the last poll, which changes with each of them.
+    table_set_sum: u64,
     /// The shard time at the last poll.
     committed_time: Timestamp,
     sweeper: Sweeper,
@@ -212,6 +215,7 @@ impl Dispatcher {
             outage_since: None,
             query_waits_until: now,
             deployment_count: 0,
+            table_set_sum: 0,
             committed_time: state.time,
             sweeper,
         }
@@ -374,6 +378,9 @@ impl Dispatcher {
                     let connection = channel.connection;
                     self.record_loaded_module(connection, (app, deployment));
                 }
+                Notice::TablesLoaded { app, set_id } => {
+                    channel.tables.loaded_ids.insert(app, set_id);
+                }
                 Notice::Load(_) => {}
                 Notice::Stopping => {
                     channel.is_stopping = true;
@@ -417,7 +424,15 @@ impl Dispatcher {
         let deployment_count = state.installed_deployments.len();
         let is_deployed =
             std::mem::replace(&mut self.deployment_count, deployment_count) != deployment_count;
-        if is_new_map || is_deployed || self.next_check_at <= context.now.monotonic {
+        let table_set_sum =
+            state.tables.values().map(|tables| tables.installed.set.id).fold(0, u64::wrapping_add);
+        let has_new_tables =
+            std::mem::replace(&mut self.table_set_sum, table_set_sum) != table_set_sum;
+        if is_new_map
+            || is_deployed
+            || has_new_tables
+            || self.next_check_at <= context.now.monotonic
+        {
             self.check_agents(context, shard);
         }
         let flush_deadline = self.flush_links(context);

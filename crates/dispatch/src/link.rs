@@ -57,6 +57,7 @@ pub(crate) struct Channel {
     unanswered: VecDeque<(u64, MonotonicTime)>,
     /// By application id.
     sent_deployment_count: usize,
+    pub tables: crate::table_announcements::AnnouncedTables,
     /// Workloads whose assignment must be sent again when the window has room.
     pub stale_workloads: VecDeque<WorkloadIndex>,
     /// Those that [`Self::pop_stale_workload`] has sorted. No queue is empty.
@@ -348,7 +349,7 @@ impl Channel {
     }
 
     /// Returns the sent message, so that the caller can reuse its buffers.
-    fn send_message(&self, context: &mut Context<'_>, message: AgentMessage) -> Message {
+    pub fn send_message(&self, context: &mut Context<'_>, message: AgentMessage) -> Message {
         let message = Message::Agent { shard: context.group, message };
         if let Some(connection) = self.connection {
             context.network.send(connection, &message);

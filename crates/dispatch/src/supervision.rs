@@ -84,6 +84,7 @@ impl Dispatcher {
             self.connector.dial_agents(context, agent_table, has_workloads, needs_agent);
         for link in agent_table.links.iter_mut().filter(|link| link.is_connected()) {
             link.channel.send_deployments(context, state);
+            link.channel.send_installed_tables(context, state);
         }
         let connections = agent_table.links.iter().filter_map(|link| link.channel.connection);
         self.delta_announcer.announce_deltas(context, state, connections);

@@ -41,6 +41,8 @@ export function listFacts(input, timezone, formatChange = (before, after) => `${
     message && ["Cause", "", `Message from input ${message.sent_by} of ${message.app}/${message.key}`, message],
     redrive && ["Cause", "", `Redrive of input ${redrive.original_offset}`],
     (!input.cause || message) && ["Input", ...formatPayload(input)],
+    ...(input.lookups ?? []).map(({ table, version, key, value, size_bytes }) =>
+      ["Lookup", `${table} version ${version}`, key === undefined ? `${formatCount(size_bytes)} raw bytes` : `${key}: ${formatValue(value ?? undefined)}`]),
     ...input.outputs.map((output) =>
       output.rejected ? ["Rejection", "", input.rejection_detail ?? output.rejected.reason] : ["Output", ...formatPayload(output)]),
     ...(input.effects ?? []).map(describeEffect),

@@ -98,6 +98,17 @@ impl<S: Send + Sync> FromRequestParts<S> for Keys {
     }
 }
 
+/// The values of the repeatable parameter `delete`. It must precede [`Query`].
+pub(crate) struct DeletedKeys(pub Vec<String>);
+
+impl<S: Send + Sync> FromRequestParts<S> for DeletedKeys {
+    type Rejection = ApiError;
+
+    async fn from_request_parts(parts: &mut Parts, _: &S) -> Result<Self, ApiError> {
+        Ok(Self(take_parameter(parts, "delete").await?))
+    }
+}
+
 /// The header `Expected-Deployment`: the latest deployment before the first attempt of a release.
 pub(crate) struct ExpectedDeployment(pub Option<DeploymentId>);
 

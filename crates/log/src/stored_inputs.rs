@@ -165,7 +165,9 @@ pub fn visit_stored_inputs<E: From<StorageError>>(
     key_hashes.0.sort_unstable_by_key(|key| key.record);
     let count_result = key_hashes.count_inputs(&store, &state.workloads, time);
     let workloads = state.workloads.iter_from(WorkloadIndex(0));
-    for (index, workload) in workloads.filter(|(_, workload)| workload.app == app) {
+    for (index, workload) in
+        workloads.filter(|(_, workload)| workload.app == app && !workload.is_table_log())
+    {
         visit_batches(&store, index, time, |inputs| visit(&workload.key, inputs, &key_hashes))?;
     }
     key_result.and(count_result)?;

@@ -42,6 +42,10 @@ impl Applications {
         self.deployments.get(app.0 as usize)?.get((id.0 as usize).checked_sub(1)?)
     }
 
+    pub(crate) fn list_module_hashes(&self) -> impl Iterator<Item = tailfold_protocol::Digest> {
+        self.deployments.iter().flatten().map(|deployment| deployment.module_hash)
+    }
+
     /// Returns whether an earlier deployment of `app` has the module of `deployment`.
     pub(crate) fn repeats_module(&self, app: AppId, deployment: &Deployment) -> bool {
         self.get_releases(app).repeats_module(deployment)

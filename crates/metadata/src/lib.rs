@@ -10,11 +10,16 @@ mod module_changes;
 mod recovery;
 mod replicated;
 mod state;
+mod tables;
 mod timer_reach;
 mod tokens;
 mod uploads;
 
-use std::{collections::VecDeque, sync::Arc, time::Duration};
+use std::{
+    collections::{BTreeSet, VecDeque},
+    sync::Arc,
+    time::Duration,
+};
 
 use tailfold_protocol::{
     ConnectionId, DeploymentId, Error, GroupId, InputOffset, LogIndex, MonotonicTime, Role,
@@ -47,6 +52,8 @@ const RETRY_INTERVAL: Duration = Duration::from_millis(10);
 /// Bounds the delay of an expiry after a jump of the clocks.
 const EXPIRY_CHECK_INTERVAL: Duration = Duration::from_millis(250);
 
+const BLOB_RELEASE_INTERVAL: Duration = Duration::from_secs(5);
+
 /// The [`Service`] of the metadata group.
 pub struct Metadata {
     state: ReplicatedState,
@@ -56,6 +63,7 @@ pub struct Metadata {
     /// The leader proposes no change of its own earlier, so that one proposal has time to commit.
     next_own_proposal_at: MonotonicTime,
     has_unapplied_recovery: bool,
+    next_blob_release_at: MonotonicTime,
     is_time_advance_requested: bool,
     leading_since: MonotonicTime,
     proposed: VecDeque<(LogIndex, Session, Requester)>,
@@ -82,6 +90,7 @@ impl Metadata {
             has_proposed_initialization: false,
             next_own_proposal_at: MonotonicTime(0),
             has_unapplied_recovery: false,
+            next_blob_release_at: MonotonicTime(0),
             is_time_advance_requested: false,
             leading_since: MonotonicTime(0),
             proposed: VecDeque::new(),
@@ -153,6 +162,7 @@ impl Metadata {
         mut request: ChangeRequest,
     ) -> Result<(), Error> {
         request.change.check_release_options(active_version)?;
+        tables::check_table_change(&request.change, active_version)?;
         let is_repeated = self.state.find_known_result(request.change_id).is_some();
         let Some(module) = request.find_module() else {
             return self.propose_change(context, request);
@@ -168,7 +178,7 @@ impl Metadata {
         } else if is_repeated {
             *module = encode_reference(resolve_digest(module));
         } else {
-            // The group keeps a blob for ever, also if the change is then refused.
+            // The group keeps a blob also if the change is then refused.
             self.check_change(context, &request)?;
             let blobs = self.store.get_storage().get_blobs();
             return self.module_changes.push_request(context, blobs, request);
@@ -232,8 +242,10 @@ impl Metadata {
         request: &MetadataRequest,
     ) -> Option<MetadataResponse> {
         let map = self.get_cluster_map()?;
-        let can_answer = matches!(request, MetadataRequest::GetApplicationUpdate { .. })
-            && session.peer.role == Role::Log
+        let can_answer = matches!(
+            request,
+            MetadataRequest::GetApplicationUpdate { .. } | MetadataRequest::GetTableUpdate { .. }
+        ) && session.peer.role == Role::Log
             && context.consensus.get_leader().is_some_and(|leader| leader != context.node)
             && map.version >= context.cluster_map.version
             && authorize_request(map, session, request).is_ok();
@@ -280,6 +292,23 @@ impl Metadata {
         Some(now + EXPIRY_CHECK_INTERVAL)
     }
 
+    /// Releases the blobs of expired table versions and of abandoned uploads.
+    fn release_blobs(&mut self, context: &mut Context<'_>) {
+        // A change in progress can name a blob that the state does not have yet.
+        if let Some(metadata) =
+            self.state.metadata.as_ref().filter(|state| !state.tables.is_empty())
+            && context.now.monotonic >= self.next_blob_release_at
+            && self.proposed.is_empty()
+            && self.module_changes.is_empty()
+        {
+            self.next_blob_release_at = context.now.monotonic + BLOB_RELEASE_INTERVAL;
+            let modules = BTreeSet::from_iter(metadata.applications.list_module_hashes());
+            context.consensus.retain_blobs(&|digest| {
+                metadata.tables.needs_blob(digest, self.state.time) || modules.contains(digest)
+            });
+        }
+    }
+
     fn answer_read(
         &self,
         consensus: &dyn Consensus,
@@ -323,6 +352,10 @@ impl Metadata {
                 };
                 let directives = due.iter().map(|issued| issued.directive.clone()).collect();
                 Ok(MetadataResponse::Directives { app, previous, last: last.id, directives })
+            }
+            MetadataRequest::GetTableUpdate { app, after } => {
+                let update = Box::new(metadata.tables.build_update(app, after)?);
+                Ok(MetadataResponse::Tables { app, update })
             }
             MetadataRequest::ReadAdminLog { from, limit } => {
                 let query = Query::Inputs { workload: ADMIN_LOG, from: InputOffset(from), limit };
@@ -370,6 +403,7 @@ fn authorize_request(
         }
         MetadataRequest::GetDeployment { .. }
         | MetadataRequest::GetApplicationUpdate { .. }
+        | MetadataRequest::GetTableUpdate { .. }
         | MetadataRequest::ReadAdminLog { .. } => {
             session.authorize_action(map, Action::Audit, Scope::Cluster)?;
         }
@@ -402,6 +436,7 @@ fn authorize_request(
                 Change::RecordRecovery { .. }
                 | Change::RestoreDeployment { .. }
                 | Change::SettleOverride { .. }
+                | Change::ReleaseTables { .. }
                 | Change::CompleteShardReport { .. } => {
                     if peer.role != Role::Log {
                         return Err(Error::PermissionDenied(
@@ -411,6 +446,8 @@ fn authorize_request(
                 }
                 Change::Deploy { app, .. }
                 | Change::Promote { app, .. }
+                | Change::SetTable { app, .. }
+                | Change::StoreTableBlob { app, .. }
                 | Change::Rollback { app, .. }
                 | Change::IssueDirective { app, .. }
                 | Change::AddLegalHold { app, .. }
@@ -545,6 +582,7 @@ impl Service for Metadata {
         if self.propose_recovery(context) {
             return Some(context.now.monotonic + RETRY_INTERVAL);
         }
+        self.release_blobs(context);
         if std::mem::take(&mut self.is_time_advance_requested)
             && let Some(time) = get_proposal_time(context)
         {

@@ -1,4 +1,4 @@
-//! Turns the module of a change into a blob before the leader proposes that change.
+//! Turns the module or the table block of a change into a blob before the leader proposes that change.
 //!
 //! A job verifies the module and stores it on this node. The group then stages it and applies the entry
 //! that names it, and the change follows with a reference in the module's place.
@@ -37,9 +37,9 @@ pub(crate) struct ChangeRequest {
 impl ChangeRequest {
     pub fn find_module(&mut self) -> Option<&mut Bytes> {
         match &mut self.change {
-            Change::Deploy { module, .. } | Change::RestoreDeployment { module, .. } => {
-                Some(module)
-            }
+            Change::Deploy { module, .. }
+            | Change::RestoreDeployment { module, .. }
+            | Change::StoreTableBlob { content: module, .. } => Some(module),
             _ => None,
         }
     }
@@ -105,7 +105,7 @@ impl ModuleChanges {
         let (field, limits) = split_change(change);
         let content = match (decode_reference(field), change) {
             (None, _) => field.clone(),
-            (Some(digest), Change::Deploy { app, .. }) => {
+            (Some(digest), Change::Deploy { app, .. } | Change::StoreTableBlob { app, .. }) => {
                 let content = self.uploads.find_content(context.now.monotonic, app, digest);
                 content.ok_or_else(|| Error::NotFound(format!("an upload of module {digest}")))?
             }
@@ -138,7 +138,8 @@ impl ModuleChanges {
                     Ok(Ok(handle)) => *stage = Stage::Staging(handle),
                     Ok(Err(error)) => {
                         for ChangeRequest { requester, change, .. } in requests {
-                            if let Change::Deploy { app, module, .. } = change
+                            if let Change::Deploy { app, module, .. }
+                            | Change::StoreTableBlob { app, content: module } = change
                                 && let (Some(digest), Error::InvalidRequest(_)) =
                                     (decode_reference(module), &error)
                             {
@@ -158,11 +159,18 @@ impl ModuleChanges {
             for mut request in requests.drain(..) {
                 *request.find_module().expect("it has a module") =
                     encode_reference(handle.get_digest());
+                if let Change::StoreTableBlob { app, .. } = &request.change {
+                    self.uploads.discard_upload(app, handle.get_digest());
+                }
                 ready.push(request);
             }
             false
         });
         ready
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.pending.is_empty()
     }
 
     /// Abandons the changes that only `connection` waits for.
@@ -185,7 +193,8 @@ impl ModuleChanges {
 fn split_change(change: &Change) -> (&Bytes, Option<GuestLimits>) {
     match change {
         Change::Deploy { module, limits, .. } => (module, Some(*limits)),
-        Change::RestoreDeployment { module, .. } => (module, None),
+        Change::RestoreDeployment { module, .. }
+        | Change::StoreTableBlob { content: module, .. } => (module, None),
         _ => unreachable!("the change has a module"),
     }
 }

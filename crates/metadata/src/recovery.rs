@@ -87,8 +87,11 @@ impl MetadataState {
         self.applications.reconcile_map(&mut map);
         map.recoveries.insert(GroupId::METADATA, time);
         let source = if has_lost_changes { "a node's newer copy of the" } else { "its own" };
-        let description =
+        let mut description =
             format!("recovered the metadata group from {source} map, version {}", map.version);
+        for name in self.tables.repeat_sets(&mut map, time) {
+            description += &format!("; the tables of {name} can have returned to earlier versions");
+        }
         if has_ranks {
             let token_hashes = std::sync::Arc::new(map.tokens.keys().copied().collect());
             map.recovered_tokens = RecoveredTokens { map_version: map.version, token_hashes };

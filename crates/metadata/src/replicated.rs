@@ -172,7 +172,8 @@ impl ReplicatedState {
         let metadata = self.metadata.as_mut().expect("a change follows the initialization");
         if expected.is_some_and(|expected| {
             metadata.applications.is_superseded(&metadata.map, &change, expected)
-        }) {
+        }) || metadata.tables.is_superseded(&metadata.map, &change)
+        {
             return Ok(Outcome::Superseded);
         }
         let result = metadata.apply_change(&change, self.time);

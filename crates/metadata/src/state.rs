@@ -34,6 +34,8 @@ pub struct MetadataState {
     pub(crate) override_count: u32,
     #[serde(default, with = "tailfold_protocol::version::since_v5")]
     pub(crate) key_names: KeyNames,
+    #[serde(default, with = "tailfold_protocol::version::since_v5")]
+    pub(crate) tables: crate::tables::Tables,
 }
 
 impl MetadataState {
@@ -43,6 +45,7 @@ impl MetadataState {
             applications: Applications::default(),
             override_count: 0,
             key_names: KeyNames::default(),
+            tables: Default::default(),
         }
     }
 
@@ -86,6 +89,18 @@ impl MetadataState {
                 return describe_redrive(&map, app, key.as_deref(), *is_dismissal).map(Some);
             }
             Change::CompleteRedrive { .. } => return Ok(None),
+            Change::StoreTableBlob { app, content } => {
+                let digest = tailfold_protocol::blob::resolve_digest(content);
+                self.tables.record_upload(map.find_application(app)?, digest, time);
+                return Ok(None);
+            }
+            Change::SetTable { app, change } => {
+                self.tables.set_table(&mut map, app, change, time)?
+            }
+            Change::ReleaseTables { shard, app, floor } => {
+                self.tables.record_floor(&map, (*shard, *app), *floor);
+                return Ok(None);
+            }
             Change::RegisterNode { node, info } => register_node(&mut map, *node, info)?,
             Change::AddNode { node, info } => {
                 if map.nodes.contains_key(node)

@@ -87,6 +87,11 @@ pub enum AgentMessage {
     /// From the leader: it reads reports only at this interval, so one in each interval suffices. Zero,
     /// as on a new connection, asks for each report at once.
     ReportInterval(std::time::Duration),
+    /// From the leader, on each connection and after each change, before any assignment that depends on it.
+    InstalledTables { app: AppId, tables: Box<crate::table::InstalledTables> },
+    /// From the leader: a set that it is about to install. If the set `is_awaited`, the leader first waits
+    /// for [`Notice::TablesLoaded`].
+    UpcomingTables { app: AppId, record: Box<crate::table::TableRecord>, is_awaited: bool },
 }
 
 /// One event that a leader pushes to an agent.
@@ -267,6 +272,8 @@ pub enum Notice {
     ModuleLoaded { app: AppId, deployment: DeploymentId },
     /// The workload has continued from deltas that lead to another state than their inputs do.
     WrongState(WorkloadIndex),
+    /// The agent has the blocks of an awaited [`AgentMessage::UpcomingTables`], or lacks the memory for them.
+    TablesLoaded { app: AppId, set_id: crate::table::TableSetId },
 }
 
 /// How much of one resource an agent uses for all its shards.

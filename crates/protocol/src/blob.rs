@@ -148,7 +148,13 @@ impl BlobDownload {
         self.sizer.record_duration(duration);
         self.content.extend_from_slice(data);
         self.size_bytes = size_bytes;
-        Ok((self.count_remaining_bytes() == 0).then(|| std::mem::take(self).content.into()))
+        let is_complete = self.count_remaining_bytes() == 0;
+        Ok(is_complete.then(|| std::mem::replace(self, self.create_successor()).content.into()))
+    }
+
+    /// Returns a download of another blob over the same path, which continues with this size of ranges.
+    pub fn create_successor(&self) -> Self {
+        Self { sizer: self.sizer, ..Self::default() }
     }
 
     /// Removes the received content, if it has at least [`MAX_RANGE_BYTES`].

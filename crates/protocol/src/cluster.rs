@@ -158,6 +158,9 @@ pub struct Application {
     /// The time of the last deployment that equalled the latest one, and so received no id.
     #[serde(default, with = "crate::version::optional_since_v4")]
     pub repeated_at: Option<Timestamp>,
+    /// The latest [`crate::table::TableSet`], or 0.
+    #[serde(default, with = "crate::version::since_v5")]
+    pub table_set_id: crate::table::TableSetId,
 }
 
 /// Returns the one of `shard_count` shards whose hash range contains the workload.

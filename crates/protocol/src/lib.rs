@@ -44,6 +44,7 @@ pub mod shared_map;
 pub mod shortest_first;
 pub mod snapshot_points;
 pub mod step;
+pub mod table;
 pub mod text;
 pub mod throttle;
 pub mod time;

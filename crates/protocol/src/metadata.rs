@@ -42,6 +42,8 @@ pub enum MetadataRequest {
     UploadModule { app: String, range: crate::blob::BlobRange },
     /// Like `GetClusterMap`, but refuses a token that may audit nothing, whose map has no legal holds.
     GetLegalHolds,
+    /// From a shard's leader, whose set of `app` is `after`. Returns `Tables`.
+    GetTableUpdate { app: AppId, after: crate::table::TableSetId },
 }
 
 /// What the sender of a release or a directive knew of its application, so that a late request undoes
@@ -233,6 +235,22 @@ pub enum Change {
     },
     /// Lets a restored cluster trim.
     ConfirmLegalHolds,
+    /// Makes `content`, or the upload that it references, a blob that a `SetTable` of `app` can name.
+    StoreTableBlob {
+        app: String,
+        content: Bytes,
+    },
+    /// An update whose base is no longer current is answered like an outdated [`ExpectedState`].
+    SetTable {
+        app: String,
+        change: Box<crate::table::TableChange>,
+    },
+    /// From a shard's leader: the shard no longer needs the table sets of `app` before `floor`.
+    ReleaseTables {
+        shard: GroupId,
+        app: AppId,
+        floor: crate::table::TableSetId,
+    },
 }
 
 /// An application's last directive in a shard, which a rewind of the metadata group has lost.
@@ -302,6 +320,10 @@ pub enum MetadataResponse {
     ChangeResult(Option<ChangeResult>),
     /// Where the next range starts. It is the size of a complete upload.
     UploadOffset(u64),
+    Tables {
+        app: AppId,
+        update: Box<crate::table::TableUpdate>,
+    },
 }
 
 /// What a retry of a successful change returns.

@@ -361,6 +361,12 @@ pub struct LogEntry {
 }
 
 impl LogEntry {
+    /// Lists the blobs that the entry releases.
+    pub fn list_released_blobs(&self) -> impl Iterator<Item = crate::Digest> {
+        let data = if self.kind == EntryKind::BlobRelease { &self.data[..] } else { &[] };
+        data.as_chunks().0.iter().copied().map(crate::Digest)
+    }
+
     /// Returns the blob that the entry names.
     pub fn find_blob(&self) -> Option<crate::Digest> {
         (self.kind == EntryKind::Blob).then(|| self.data[..].try_into().ok().map(crate::Digest))?
@@ -378,6 +384,8 @@ pub enum EntryKind {
     Seal = 2,
     /// Since version 5. The digest of a [blob](crate::blob), which every replica keeps from then on.
     Blob = 3,
+    /// Since version 5. The concatenated digests of blobs that the group no longer keeps.
+    BlobRelease = 4,
 }
 
 /// A replica fetches a peer's checkpoint, one request at a time.

@@ -34,7 +34,10 @@ pub enum ShardRequest {
     /// Returns `Appended`.
     Append(Append),
     /// A workload without inputs has empty logs, and `Describe` returns `Workload(None)`.
-    Read { workload: WorkloadRef, query: WorkloadQuery },
+    Read {
+        workload: WorkloadRef,
+        query: WorkloadQuery,
+    },
     /// Returns `Deployments`, oldest first: one page of those that follow `after`, or all without it.
     /// [`crate::release::find_page_length`] says whether more can follow.
     ListDeployments {
@@ -77,9 +80,14 @@ pub enum ShardRequest {
         includes_imported: bool,
     },
     /// Has no response.
-    AddCredit { subscription: RequestId, credit_bytes: u32 },
+    AddCredit {
+        subscription: RequestId,
+        credit_bytes: u32,
+    },
     /// Has no response.
-    Unsubscribe { subscription: RequestId },
+    Unsubscribe {
+        subscription: RequestId,
+    },
     /// Returns `Keys`, with one status for each query.
     FindKeys(KeyQueryBatch),
     /// Returns `Kafka`. For gateways only.
@@ -92,15 +100,24 @@ pub enum ShardRequest {
     /// the shard's log does not show.
     BeginEpoch,
     /// Returns `Application`.
-    DescribeApplication { app: AppId },
+    DescribeApplication {
+        app: AppId,
+    },
     /// Returns the `Workloads` that have `incident`, in index order from `start`; none at the end.
-    ListIncidents { app: AppId, incident: Incident, start: WorkloadIndex, limit: u32 },
+    ListIncidents {
+        app: AppId,
+        incident: Incident,
+        start: WorkloadIndex,
+        limit: u32,
+    },
     /// Returns `Origins`, with the copies of the request's inputs.
     Redrive(Redrive),
     /// Returns `Delivered`. For log nodes only.
     DeliverMessages(Delivery),
     /// Returns `Producer`, for a session whose appends must have `secret`.
-    OpenPortableProducer { secret: u64 },
+    OpenPortableProducer {
+        secret: u64,
+    },
     /// From a producer: adds the wait to the leader's status. Returns empty `Bytes`.
     ReportWait(BatchWait),
     /// From a gateway. Returns `Kafka` with `Heartbeats`, from the leader's memory.
@@ -108,7 +125,10 @@ pub enum ShardRequest {
     /// Like `ExchangeHeartbeat`, but returns the heartbeats of all gateways and adds none.
     ListHeartbeats,
     /// Returns `RedriveCounts`, of the requests with this [`crate::origin::RedriveCall::id`].
-    GetRedriveCounts { app: AppId, call_id: u64 },
+    GetRedriveCounts {
+        app: AppId,
+        call_id: u64,
+    },
     /// Returns `Prefix`.
     #[serde(rename = "FindImport")]
     FindPrefix(crate::idempotency_prefix::PrefixRef),
@@ -123,6 +143,10 @@ pub enum ShardRequest {
     },
     /// Returns `Imported`.
     Import(crate::import::ImportRequest),
+    ReadTables {
+        app: AppId,
+        query: crate::table::TableQuery,
+    },
 }
 
 /// A batch of inputs. A retry repeats `producer`, `sequence` and `records` exactly and returns the
@@ -285,6 +309,7 @@ pub enum ShardResponse {
         position: crate::history::OutputPosition,
         excluded: Vec<crate::RequestId>,
     },
+    Tables(Box<crate::table::InstalledTables>),
 }
 
 /// A workload's committed position and the nodes that serve it.

@@ -10,8 +10,8 @@ use std::{collections::BTreeMap, sync::Arc};
 
 use indexmap::IndexSet;
 use tailfold_module::format::{HOST_MODULE, HostFunction};
-use tailfold_protocol::{Digest, limits::MAX_NAME_BYTES};
-use tailfold_table::{Table, TableError};
+use tailfold_protocol::{Digest, limits::MAX_NAME_BYTES, table::TableQuery};
+use tailfold_table::{Table, TableError, TableView};
 use wasmtime::{Caller, Linker};
 
 use crate::{
@@ -42,6 +42,16 @@ impl TableSource for BTreeMap<String, Table> {
     }
 }
 
+impl TableSource for TableView {
+    fn find_table(&self, table_version: Option<u64>, name: &str) -> TableBinding {
+        match self.resolve_table(table_version, name) {
+            Ok(set) => (set.and_then(|set| set.find_table(name).cloned()))
+                .map_or(TableBinding::Unknown, TableBinding::Found),
+            Err(_) => TableBinding::NotLoaded,
+        }
+    }
+}
+
 /// What the caller must load before it repeats a transaction.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum MissingTableData {
@@ -49,6 +59,18 @@ pub enum MissingTableData {
     Set { table_version: Option<u64> },
     #[error("the blob {digest} of the table {table:?} with version {version} is not loaded")]
     Blob { table_version: Option<u64>, table: String, version: Digest, digest: Digest },
+}
+
+impl MissingTableData {
+    /// Returns the next read that `view` needs, or `None` if it has the data.
+    pub fn find_query(&self, view: &TableView) -> Option<TableQuery> {
+        match self {
+            Self::Set { table_version } => view.find_set_query(*table_version),
+            Self::Blob { table_version, table, digest, .. } => {
+                view.find_block_query(*table_version, table, *digest)
+            }
+        }
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]

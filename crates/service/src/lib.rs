@@ -84,6 +84,10 @@ pub trait Consensus {
         self.has_blob(digest)
     }
 
+    /// Makes this leader release the named blobs for which `is_needed` is false, if it can propose.
+    /// [`Self::has_blob`] is false for them from then on. Needs format version 5.
+    fn retain_blobs(&mut self, _is_needed: &dyn Fn(&Digest) -> bool) {}
+
     /// Ends the leadership. [`Service::handle_leadership_change`] precedes any other call.
     fn step_down(&mut self);
 

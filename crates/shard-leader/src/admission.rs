@@ -13,6 +13,7 @@ use tailfold_protocol::{
     records::AppendBatch,
     relay::Delivery,
     shard::{LogKind, ShardRequest, WorkloadQuery, WorkloadRef},
+    table::TableQuery,
     version::FormatVersion,
 };
 use tailfold_service::{Context, Session, get_application_name};
@@ -121,6 +122,12 @@ pub fn check_request(
         }
         ShardRequest::GetRedriveCounts { app, .. } => {
             authorize_application(map, session, Action::Administer, *app)
+        }
+        ShardRequest::ReadTables { app, query: TableQuery::Installed } => {
+            authorize_application(map, session, Action::Describe, *app)
+        }
+        ShardRequest::ReadTables { app, .. } => {
+            authorize_application(map, session, Action::Audit, *app)
         }
         ShardRequest::GetModule { app, deployment, .. } => {
             authorize_application(map, session, Action::Audit, *app)?;

@@ -147,6 +147,7 @@ pub fn select_answer(
         ShardRequest::KafkaQuery(query) => {
             ShardResponse::Kafka(Box::new(answer_kafka_query(describer, store, query)))
         }
+        ShardRequest::ReadTables { .. } => unreachable!("`TableSync` answers it"),
         ShardRequest::OpenProducer
         | ShardRequest::OpenPortableProducer { .. }
         | ShardRequest::KafkaCommand(_)

@@ -31,9 +31,9 @@ use crate::{
     recovery_report::{RecoveryReport, find_pending_recovery},
 };
 
-const FETCH_TIMEOUT: Duration = Duration::from_secs(2);
+pub(crate) const FETCH_TIMEOUT: Duration = Duration::from_secs(2);
 const REPORT_INTERVAL: Duration = Duration::from_millis(200);
-const RETRY_INTERVAL: Duration = Duration::from_millis(20);
+pub(crate) const RETRY_INTERVAL: Duration = Duration::from_millis(20);
 
 /// A fetched deployment whose module is a blob.
 struct StagedDeployment {
@@ -129,6 +129,10 @@ impl ConfigurationSync {
             let update = HoldUpdate { changed_at, scopes, needs_confirmation };
             proposals.push_command(Command::SetLegalHolds(update));
         }
+    }
+
+    pub fn has_staged_module(&self) -> bool {
+        !self.staged_deployments.is_empty()
     }
 
     /// Returns the module of a deployment that the shard is about to install.

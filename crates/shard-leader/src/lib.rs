@@ -27,6 +27,7 @@ mod restore_status;
 mod scans;
 mod status;
 mod subscriptions;
+mod tables;
 mod tenant_reader;
 mod timer_scheduler;
 mod usage;
@@ -82,6 +83,7 @@ impl Shard {
             Ok(state) => state.unwrap_or_default(),
             Err(cause) => return Err(RestoreError { store: store.into(), cause }),
         };
+        state.share_table_floors(&mut store);
         Ok(Self {
             table_charges: isolation.tables.create_charges(),
             buffer_charges: isolation.buffers.create_charges(),

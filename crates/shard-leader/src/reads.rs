@@ -58,6 +58,7 @@ impl PendingRead {
             ShardRequest::Read { workload: WorkloadRef::Key { app, .. }, .. }
             | ShardRequest::ListDeployments { app, .. }
             | ShardRequest::GetModule { app, .. }
+            | ShardRequest::ReadTables { app, .. }
             | ShardRequest::ListWorkloads { app, .. }
             | ShardRequest::Subscribe { app, .. } => Some(*app),
             ShardRequest::FindKeys(queries) => {

@@ -38,6 +38,9 @@ pub struct ApplicationProgress {
 
 impl WorkloadSummary {
     fn add_workload(&mut self, index: WorkloadIndex, workload: &Workload) {
+        if workload.is_table_log() {
+            return;
+        }
         let snapshots = &workload.snapshots;
         let (offset, chain) = (workload.position.next_input_offset, &snapshots.delta_chain);
         let stored_offset =
@@ -171,7 +174,10 @@ impl Listings {
             && let Some((index, workload)) = slice.next()
         {
             selection.start = index + 1;
-            if workload.app == selection.app && has_prefix(&workload.key, &selection.key_prefix) {
+            if workload.app == selection.app
+                && !workload.is_table_log()
+                && has_prefix(&workload.key, &selection.key_prefix)
+            {
                 key_bytes += workload.key.len();
                 if selection.search.matches_key(&workload.key)
                     && let Some(info) = describe_workload(index)

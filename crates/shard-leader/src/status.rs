@@ -100,7 +100,7 @@ impl Describer<'_, '_> {
             retention: state.retention,
             applications: apps.clone().map(|app| self.describe_application(app)).collect(),
             deployments: apps.map(|app| state.get_latest_deployment(app)).collect(),
-            workload_count: state.workloads.len() as u64,
+            workload_count: (state.workloads.len() - state.tables.len()) as u64,
             input_count: counters.input_count,
             processed_input_count: counters.processed_input_count,
             output_count: state.next_output_sequence.0,

@@ -8,7 +8,7 @@ use tailfold_protocol::{
     AppId, Error, InputOffset, NodeId, OutputSequence, ProducerId, Timestamp, WorkloadIndex,
     codec::{decode_prefix, decode_sequence_in, read_version_marker},
     deployment::MigrationVerdict,
-    effect::{EncodedCause, InputCause},
+    effect::{EncodedCause, InputCause, InputMarks},
     history::HistoryOrigin,
     input_digest::InputDigest,
     kafka::{KafkaCommand, KafkaResponse},
@@ -210,6 +210,9 @@ impl ShardState {
                     observer.handle_result(CommandResult::Imported(result));
                 }
                 Command::SetLegalHolds(update) => self.apply_hold_update(update, store),
+                Command::InstallTables { app, update } => self.install_tables(app, *update, store),
+                Command::BoundTables { app, oldest_id } => self.bound_tables(app, oldest_id),
+                Command::ReleaseTables { app, floor } => self.release_tables(app, floor, store),
                 Command::SetSlowdown(period) => self.slowdown = Some(period),
                 Command::SetRetention { map_version, retention } => {
                     if map_version > self.retention_map_version {
@@ -414,6 +417,23 @@ impl ShardState {
         Ok(AppendOutcome::Saved { offset })
     }
 
+    /// Returns `cause` with the marks that the shard gives each new input of `app`.
+    #[inline]
+    pub(crate) fn mark_input<'a>(
+        &self,
+        app: AppId,
+        cause: EncodedCause<'a>,
+        buffer: &'a mut Vec<u8>,
+    ) -> EncodedCause<'a> {
+        let pause = self.restore_pause.filter(|_| !self.is_import_open(app));
+        let restored_time = pause.map(|pause| pause.restored_time).or(cause.find_restored_time());
+        let table_version = self.find_table_set_id(app);
+        if restored_time.is_none() && table_version.is_none() {
+            return cause;
+        }
+        cause.with_marks(&InputMarks { restored_time, table_version, ..cause.get_marks() }, buffer)
+    }
+
     /// Appends `input` to a workload's input log. See [`crate::import`] for an input that follows an imported one.
     #[inline]
     pub(crate) fn save_input(
@@ -441,13 +461,11 @@ impl ShardState {
     ) -> InputOffset {
         self.admit_input(index, observer);
         let mut marked_cause = Vec::new();
-        let cause = match self.restore_pause {
-            Some(pause) if !self.is_import_open(self.workloads[index].app) => {
-                cause.mark_restored(pause.restored_time, &mut marked_cause)
-            }
-            _ => cause,
-        };
+        let cause = self.mark_input(self.workloads[index].app, cause, &mut marked_cause);
         let workload = self.workloads.get_mut(index).expect("the caller found or created it");
+        if let Some(tables) = self.tables.get(&workload.app) {
+            workload.bound_next_input(tables);
+        }
         let releases = Releases(&self.deployments[workload.app.0 as usize]);
         workload.add_boundaries(releases, self.active_version);
         let offset = workload.add_input(self.time, self.active_version);
@@ -620,6 +638,9 @@ impl ShardState {
                 let verdict = record.map(|record| {
                     record.iter().for_each(|record| store.append_snapshot(index, record))
                 });
+                if let Some(tables) = self.tables.get(&workload.app) {
+                    workload.advance_table_bound(tables);
+                }
                 observer.handle_snapshot(agent, index, verdict, workload);
             }
         }

@@ -180,6 +180,21 @@ pub enum Command {
     Import(tailfold_protocol::import::ImportRequest),
     /// Ignored unless it is newer than the shard's holds.
     SetLegalHolds(crate::HoldUpdate),
+    /// Ignored unless `update` continues from the shard's set of `app`. The group names its blobs.
+    InstallTables {
+        app: AppId,
+        update: Box<tailfold_protocol::table::TableUpdate>,
+    },
+    /// The leader has found that no replay from a latest snapshot needs a set before `oldest_id`.
+    BoundTables {
+        app: AppId,
+        oldest_id: tailfold_protocol::table::TableSetId,
+    },
+    /// The snapshots before that of a `BoundTables` with `floor` have expired.
+    ReleaseTables {
+        app: AppId,
+        floor: tailfold_protocol::table::TableSetId,
+    },
 }
 
 impl Command {
@@ -202,6 +217,9 @@ impl Command {
             Self::RemoveMessages { receipt_time, .. } => Some(*receipt_time),
             Self::SetLegalHolds(update) => Some(update.changed_at),
             Self::Deploy { deployment, .. } => Some(deployment.created_at),
+            Self::InstallTables { update, .. } => {
+                Some(Timestamp(update.record.set.id.cast_signed()))
+            }
             // From format version 2, these are at least the time of their change.
             Self::Directives { last: DirectiveId(micros), .. }
             | Self::StartRestoreDrain { map_version: micros }
@@ -223,6 +241,9 @@ impl Command {
                 }
                 Self::Snapshot { part: SnapshotPart::Chunk(bytes), .. }
                 | Self::Deploy { module: bytes, .. } => bytes.len(),
+                Self::InstallTables { update, .. } => {
+                    update.record.contents.iter().map(Bytes::len).sum()
+                }
                 Self::DeliverMessages(delivery) => delivery.messages.get_size_bytes(),
                 Self::FireTimers { timers, .. } => size_of_val(timers.as_slice()),
                 Self::Redrive(redrive) => redrive.inputs.get_size_bytes(),

@@ -30,6 +30,7 @@ mod producers;
 mod restore;
 mod size_table;
 mod state;
+mod tables;
 #[cfg(any(test, feature = "testing"))]
 pub mod testing;
 #[cfg(test)]
@@ -51,6 +52,7 @@ pub use self::{
     logged_step::{LoggedStep, shorten_steps},
     prediction::SpeculativeInputs,
     state::ShardState,
+    tables::ShardTables,
     time_jumps::MAX_UNCONFIRMED_INTERVAL,
     workload::{SnapshotRefusal, Workload},
     workload_limit::WorkloadLimit,

@@ -64,6 +64,7 @@ pub struct SpeculativeInputs {
     delivery_times: BTreeMap<InboundChannel, Timestamp>,
     /// The fingerprints of the speculative inputs' idempotency keys, and the time of each input.
     key_fingerprints: hashbrown::HashMap<u64, Timestamp>,
+    marked_cause: Vec<u8>,
 }
 
 impl SpeculativeInputs {
@@ -98,11 +99,12 @@ impl SpeculativeInputs {
             ) => entry.is_certain = false,
             Command::MarkTimeUnconfirmed => self.unconfirmed_time = Some(entry.time),
             // A new session can expire others, a deployment creates boundaries, a shorter lifetime
-            // expires keys, and a redrive takes offsets.
+            // expires keys, a redrive takes offsets, and a table set marks inputs.
             Command::OpenProducer
             | Command::OpenPortableProducer { .. }
             | Command::Redrive(_)
             | Command::Deploy { .. }
+            | Command::InstallTables { .. }
             | Command::SetSlowdown(_)
             | Command::SetRetention { .. } => entry.is_certain = false,
             Command::AdvanceTime
@@ -123,6 +125,8 @@ impl SpeculativeInputs {
             | Command::ExpireOutputs { .. }
             | Command::SetLegalHolds(_)
             | Command::PauseLoop { .. }
+            | Command::BoundTables { .. }
+            | Command::ReleaseTables { .. }
             | Command::PauseWrongState { .. }
             | Command::RemoveMessages { .. }
             | Command::SetDirectory { .. }
@@ -285,6 +289,7 @@ impl SpeculativeInputs {
         *input_tail = offset + 1;
         self.inputs.push_back((index, offset, timestamp));
         if state.find_imposed_pause(workload).is_none() {
+            let cause = state.mark_input(*app, cause, &mut self.marked_cause);
             visit(index, workload, &InputRecord { offset, timestamp, data, cause });
         }
         true

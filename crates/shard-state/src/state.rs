@@ -82,6 +82,8 @@ pub struct ShardState {
     pub(crate) imports: BTreeMap<AppId, crate::import::ApplicationImport>,
     #[serde(default, with = "tailfold_protocol::version::since_v5")]
     pub holds: ShardHolds,
+    #[serde(default, with = "tailfold_protocol::version::since_v5")]
+    pub tables: BTreeMap<AppId, crate::tables::ShardTables>,
 }
 
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]

@@ -90,6 +90,9 @@ pub struct SnapshotState {
     /// Present from the first step whose author stores deltas.
     #[serde(default, with = "tailfold_protocol::version::since_v5")]
     pub delta_chain: Option<Box<DeltaChain>>,
+    /// Present from the first input or snapshot after the application's first table.
+    #[serde(default, with = "tailfold_protocol::version::since_v5")]
+    pub(crate) table_bound: Option<Box<crate::tables::ReplayBound>>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]

@@ -236,12 +236,14 @@ impl WorkloadTable {
             let entries = std::mem::replace(&mut self.key_index, parts).into_iter().flatten();
             entries.for_each(|entry| self.insert_key(entry));
         }
-        self.insert_key(KeyEntry { hash: self.hash_key(workload.app, &workload.key), index });
-        *self.application_counts.entry(workload.app).or_default() += 1;
-        if let Some(count) = self.workload_counts.get_mut(workload.app.0 as usize) {
-            *count += 1;
+        if !workload.is_table_log() {
+            self.insert_key(KeyEntry { hash: self.hash_key(workload.app, &workload.key), index });
+            *self.application_counts.entry(workload.app).or_default() += 1;
+            if let Some(count) = self.workload_counts.get_mut(workload.app.0 as usize) {
+                *count += 1;
+            }
+            self.sizes.add_bytes(workload.app, ROW_BYTES + workload.key.len());
         }
-        self.sizes.add_bytes(workload.app, ROW_BYTES + workload.key.len());
         self.incidents.insert_workload(index, &workload);
         if let Some(timers) = &workload.timers {
             let table = &mut self.effect_rows.timers;

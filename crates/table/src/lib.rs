@@ -15,6 +15,7 @@ mod format;
 mod node;
 mod piece;
 mod proof;
+mod sets;
 mod store;
 mod table;
 
@@ -27,6 +28,7 @@ pub use tailfold_rows::{
 pub use crate::{
     build::{Blob, NewVersion, build_raw, build_rows},
     evidence::EvidenceBuilder,
+    sets::{OpenSet, TableSets, TableView},
     store::TableStore,
     table::{Summary, Table},
 };

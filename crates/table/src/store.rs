@@ -55,6 +55,14 @@ impl TableStore {
         Ok(())
     }
 
+    /// Returns whether an open table lacks the blob `digest`.
+    pub fn is_missing(&self, digest: Digest) -> bool {
+        BlobKind::ALL.into_iter().any(|kind| {
+            let node = self.0.lock().by_digest.get(&(kind, digest)).and_then(Weak::upgrade);
+            node.is_some_and(|node| node.content.get().is_none())
+        })
+    }
+
     /// Opens `version` with its new blobs.
     pub fn add_version(&self, version: &NewVersion) -> Result<Table, TableError> {
         let table = self.open(version.digest);

@@ -71,6 +71,10 @@ def _build_path(app: str, key: str | None = None, resource: str = "", /, **query
     return path + resource + (f"?{parameters}" if parameters else "")
 
 
+def _build_table_path(app: str, table: str, resource: str = "", /, **query: object) -> str:
+    return _build_path(app, None, f"/tables/{quote(table, safe='')}{resource}", **query)
+
+
 def _format_time(name: str, time: datetime | None) -> str | None:
     if time is not None and not isinstance(time, datetime):
         raise TypeError(f"{name}={time!r} is not a datetime: pass a time of day and a time zone")
@@ -520,6 +524,59 @@ class Client:
             except TailfoldError as error:
                 if not backoff.wait_for_retry(error):
                     raise
+
+    def publish_table(
+        self, app: str, table: str, content: bytes, *, key_field: str | None = None
+    ) -> int:
+        """Creates or replaces a table, and returns its version once every new input reads it.
+
+        `content` is CSV or JSON Lines with the field `key_field`. Without that, the table is raw.
+        """
+        table_format = "raw" if key_field is None else None
+        path = _build_table_path(app, table, key_field=key_field, format=table_format)
+        return self._change_table("PUT", path, content)
+
+    def update_table(
+        self,
+        app: str,
+        table: str,
+        rows: bytes | Iterable[dict[str, Any]] = b"",
+        *,
+        delete: str | Sequence[str] = (),
+    ) -> int:
+        """Adds or replaces whole `rows` and deletes the keys in `delete`. Returns the new version.
+
+        Bytes are a file of CSV or JSON Lines.
+        """
+        if not isinstance(rows, bytes):
+            rows = "".join(json.dumps(row, allow_nan=False) + "\n" for row in rows).encode()
+        return self._change_table("PATCH", _build_table_path(app, table, delete=delete), rows)
+
+    def restore_table(self, app: str, table: str, version: int) -> int:
+        """Makes the content of `version` current again. Returns the new version."""
+        path = _build_table_path(app, table, "/restore", version=version)
+        return self._change_table("POST", path, None)
+
+    def list_tables(self, app: str) -> list[dict[str, Any]]:
+        """Returns the current version of each table."""
+        return list(json.loads(self._send_request("GET", _build_path(app, None, "/tables"))))
+
+    def list_table_versions(self, app: str, table: str, limit: int = 20) -> list[dict[str, Any]]:
+        """Returns up to `limit` retained versions, newest first."""
+        path = _build_table_path(app, table, "/versions", limit=limit)
+        return list(json.loads(self._send_request("GET", path)))
+
+    def get_table_row(
+        self, app: str, table: str, key: str, *, time: datetime | None = None
+    ) -> dict[str, Any] | None:
+        """Returns the row of `key` now or at `time`, or None if the table lacks it."""
+        path = _build_table_path(app, table, "/rows", key=key, time=_format_time("time", time))
+        row = parse_exact_json(self._send_request("GET", path))["value"]
+        return None if row is None else dict(row)
+
+    def _change_table(self, method: str, path: str, body: bytes | None) -> int:
+        response = self._send_request(method, path, body, _SCAN_TIMEOUT_S, _build_key_header())
+        return int(json.loads(response)["version"])
 
     def describe_workload(self, app: str, key: str) -> WorkloadInfo:
         body = json.loads(self._send_request("GET", _build_path(app, key)))

@@ -268,7 +268,10 @@ pub fn advance_refold(scope: &mut Scope<'_>) -> Option<MonotonicTime> {
         Activity::Ready(mut replay, response) => {
             let (app, size_bytes) = (replay.plan.app, replay.plan.size_bytes);
             let is_start = matches!(response, Some(ShardResponse::Snapshot(_)));
-            if !replay.load_programs(response.as_ref(), |id| scope.load_program(app, id)) {
+            replay.missing_table_data.take_if(|missing| !scope.request_table_data(app, missing));
+            if replay.missing_table_data.is_some()
+                || !replay.load_programs(response.as_ref(), |id| scope.load_program(app, id))
+            {
                 Activity::Ready(replay, response)
             } else if is_start
                 && size_bytes * if replay.has_migration() { MIGRATION_COPY_COUNT } else { 1 }

@@ -9,7 +9,10 @@ use tailfold_protocol::{
     pause::Skip,
     shard::{ShardResponse, WorkloadQuery},
 };
-use tailfold_runtime::{Program, RuntimeError, SnapshotDecoder, UnverifiedTail, Workload};
+use tailfold_runtime::{
+    MissingTableData, Program, RuntimeError, SnapshotDecoder, UnverifiedTail, Workload,
+};
+use tailfold_table::TableView;
 
 use crate::{
     inputs::InputRun,
@@ -25,6 +28,7 @@ pub struct RefoldPlan {
     pub tail: UnverifiedTail,
     pub app: AppId,
     pub key: Arc<str>,
+    pub tables: Arc<TableView>,
     pub initial_deployment: DeploymentId,
     pub boundaries: Vec<Boundary>,
     pub skips: Box<[Skip]>,
@@ -47,6 +51,8 @@ enum Stage {
 
 pub struct Replay {
     pub plan: RefoldPlan,
+    /// What the last job lacked.
+    pub missing_table_data: Option<MissingTableData>,
     programs: BTreeMap<DeploymentId, Program>,
     stage: Stage,
 }
@@ -66,7 +72,12 @@ impl RefoldPlan {
 
 impl Replay {
     pub fn new(plan: RefoldPlan) -> Self {
-        Self { plan, programs: BTreeMap::new(), stage: Stage::FindingSnapshot }
+        Self {
+            plan,
+            missing_table_data: None,
+            programs: BTreeMap::new(),
+            stage: Stage::FindingSnapshot,
+        }
     }
 
     pub fn is_confirmed(&self) -> bool {
@@ -161,6 +172,7 @@ impl Replay {
     fn begin_replay(&mut self, mut workload: Workload) {
         workload.set_skips(&self.plan.skips);
         workload.set_key(self.plan.key.clone());
+        workload.set_table_source(self.plan.tables.clone());
         let instance = Box::new(WorkloadInstance::new(workload, None));
         self.stage = Stage::Replaying { instance, inputs: None, fold_end: InputOffset(0) };
     }
@@ -189,7 +201,14 @@ impl Replay {
         // The next delta is then checked against the memory itself, and not against tracked changes.
         instance.workload.stop_tracking();
         instance.results = UncommittedResults::new(position);
-        let cost = instance.run_task(&mut task)?;
+        let cost = match instance.run_task(&mut task) {
+            Err(RuntimeError::TableUnavailable(missing)) => {
+                (self.stage, self.missing_table_data) = (Stage::FindingSnapshot, Some(missing));
+                return Ok(FoldCost::default());
+            }
+            result => result?,
+        };
+        self.missing_table_data = instance.missing_table_data.take().map(|missing| *missing);
         *inputs = Some(task.run).filter(|run| instance.get_offset() < run.get_end());
         Ok(cost)
     }

@@ -14,6 +14,7 @@ use tailfold_protocol::{
     machine::{JobClass, Network},
     message::Response,
     step::Position,
+    table::TableQuery,
     time::select_earliest,
 };
 
@@ -29,6 +30,7 @@ use crate::{
     refold::{RefoldVerdict, advance_refold},
     scope::{Catalog, Scope, Usage},
     slot::Queue,
+    tables::ShardTables,
     uploader::Uploader,
 };
 
@@ -55,6 +57,7 @@ pub struct Shard {
     preloader: Preloader,
     /// The latest programs of the applications before this one were found loaded.
     first_unloaded_app: AppId,
+    tables: ShardTables,
 }
 
 impl Shard {
@@ -74,6 +77,7 @@ impl Shard {
             catalog,
             preloader: Preloader::default(),
             first_unloaded_app: AppId(0),
+            tables: ShardTables::default(),
         }
     }
 
@@ -81,11 +85,24 @@ impl Shard {
         &'a mut self,
         environment: &'a mut Environment<'_>,
     ) -> (Scope<'a>, &'a mut Slots, &'a mut Queues) {
-        let Self { port, slots, queues, fetcher, uploader, usage, shard_load, catalog, .. } = self;
+        let Self {
+            port, slots, queues, fetcher, uploader, usage, shard_load, catalog, tables, ..
+        } = self;
         let (now, host, network) =
             (environment.now, &mut *environment.host, &mut *environment.network);
         (
-            Scope { now, host, network, port, fetcher, uploader, usage, shard_load, catalog },
+            Scope {
+                now,
+                host,
+                network,
+                port,
+                fetcher,
+                uploader,
+                usage,
+                shard_load,
+                catalog,
+                tables,
+            },
             slots,
             queues,
         )
@@ -103,6 +120,7 @@ impl Shard {
             slots.iter_mut().for_each(|slot| slot.detach_leader(&mut scope));
             self.preloader.remove_upcoming_deployments(&mut self.catalog);
             self.first_unloaded_app = AppId(0);
+            self.tables.detach_leader();
         }
     }
 
@@ -156,6 +174,13 @@ impl Shard {
                 self.preloader.add_upcoming_deployment(app, id);
                 self.first_unloaded_app = self.first_unloaded_app.min(app);
             }
+            AgentMessage::InstalledTables { app, tables } if is_main => {
+                scope.handle_installed_tables(app, *tables);
+                queues.cancel_retry_delay();
+            }
+            AgentMessage::UpcomingTables { app, record, is_awaited } if is_main => {
+                scope.handle_upcoming_tables(app, *record, is_awaited)
+            }
             AgentMessage::DeltasEnabled if is_main => scope.port.are_deltas_enabled = true,
             AgentMessage::UploadGrant { app } if is_main => scope.uploader.record_grant(app),
             AgentMessage::ReportInterval(interval) if is_main => {
@@ -184,6 +209,24 @@ impl Shard {
             return environment.host.handle_refold_response(environment.now, id, result);
         }
         let (mut scope, slots, queues) = self.enter_scope(environment);
+        if let Some((subject, sent_at)) = scope.fetcher.take_table_request(id) {
+            let duration = scope.now.duration_since(sent_at);
+            let result = result.and_then(|response| match response {
+                Response::Shard(response) => {
+                    scope.handle_table_response(subject, response, duration)
+                }
+                _ => Err(Error::InvalidRequest("expected the response of a shard".into())),
+            });
+            match result {
+                Ok(()) if subject.1 == TableQuery::Installed => queues.cancel_retry_delay(),
+                Ok(()) => {}
+                // A waiting workload or the next tick repeats the request.
+                Err(error) => {
+                    tracing::debug!(shard = %scope.port.shard, ?subject, %error, "cannot read a table")
+                }
+            }
+            return;
+        }
         let Some(response) =
             scope.fetcher.handle_response(scope.now, (scope.host, scope.catalog), id, result)
         else {
@@ -204,6 +247,7 @@ impl Shard {
                 scope.fetcher.request_resource(resource);
                 self.reset_bulk(environment);
             }
+            (Resource::Table { .. }, _) => {}
             (Resource::Chunk { workload, offset, .. }, result) => {
                 if let Some(slot) = slots.find_slot(workload)
                     && slot.handle_chunk(&mut scope, offset, result)
@@ -229,6 +273,11 @@ impl Shard {
 
     pub fn handle_compilation(&mut self) {
         self.queues.cancel_retry_delay();
+    }
+
+    pub fn handle_table_insertion(&mut self) {
+        self.queues.cancel_retry_delay();
+        self.tables.is_prefetch_due = true;
     }
 
     /// Sends the steps, does queued work, and returns when more is due.
@@ -257,6 +306,7 @@ impl Shard {
         queues.flush_dirty_slots(&mut scope, slots);
         let run_deadline = queues.run_slots(&mut scope, slots, budget_ns);
         let run_deadline = select_earliest(run_deadline, advance_refold(&mut scope));
+        scope.prefetch_tables();
         let Scope { now, host, catalog, network, port, fetcher, uploader, .. } = scope;
         let report_deadline =
             port.poll_report(now, network, host.guest_pool.count_runnable_jobs() > 0);
@@ -294,7 +344,7 @@ impl Shard {
     /// Renews the lease, and resets transfers that have stopped.
     pub fn handle_tick(&mut self, environment: &mut Environment<'_>) {
         let now = environment.now;
-        self.port.is_report_due = true;
+        (self.port.is_report_due, self.tables.is_prefetch_due) = (true, true);
         if self.uploader.has_timed_out(now)
             || self.port.bulk.is_some_and(|bulk| self.fetcher.has_timed_out(now, bulk))
         {

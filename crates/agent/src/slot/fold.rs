@@ -11,7 +11,7 @@ use std::{collections::VecDeque, ops::Range, time::Duration};
 use tailfold_protocol::{
     InputOffset, MonotonicTime, agent::FoldUsage, records::InputRecord, step::Position,
 };
-use tailfold_runtime::RuntimeError;
+use tailfold_runtime::{MissingTableData, RuntimeError};
 
 use super::{InstanceState, Slot, WakeCondition};
 use crate::{
@@ -30,6 +30,8 @@ const JOB_OVERHEAD_NS: u64 = 40_000;
 const PROGRAM_LOOKUP_NS: u64 = 1000;
 /// How long a workload stays off the event loop after an expensive input.
 const HEAVY_DURATION: Duration = Duration::from_secs(1);
+/// A transaction that waits for a table is repeated this often, because a new leader can replace its input.
+const TABLE_RETRY_INTERVAL: Duration = Duration::from_secs(1);
 /// One workload buffers at most this fraction of its application's inputs in the shard.
 const INPUT_SHARE_DIVISOR: usize = 4;
 /// In a larger memory, cache misses and page faults can make gas far slower than estimated.
@@ -123,6 +125,14 @@ impl Slot {
             let can_trim = offset < limit && instance.results.get_start() < self.committed;
             return if can_trim { WakeCondition::Run } else { WakeCondition::Event };
         }
+        if let Some((missing, retry_at)) = self.table_wait.as_deref()
+            && scope.request_table_data(self.app, missing)
+            && scope.now < *retry_at
+        {
+            self.inputs.insert_run(run);
+            return WakeCondition::Retry;
+        }
+        self.table_wait = None;
         if !due.is_empty() {
             scope.host.loop_time.charge_time(self.app, due.len() as u64 * PROGRAM_LOOKUP_NS);
         }
@@ -230,6 +240,11 @@ impl Slot {
     ) {
         match result {
             Ok(cost) => {
+                if let Some(missing) =
+                    self.get_instance().and_then(|instance| instance.missing_table_data.take())
+                {
+                    self.wait_for_table(scope, *missing);
+                }
                 scope.host.input_count += cost.input_count;
                 if cost.transaction_count > 1 || cost.total_ns >= JOB_OVERHEAD_NS {
                     self.snapshot.record_input_time(cost.total_ns / cost.transaction_count.max(1));
@@ -246,9 +261,20 @@ impl Slot {
                     self.heavy_until = self.heavy_until.min(scope.now + HEAVY_DURATION);
                 }
             }
+            Err(RuntimeError::TableUnavailable(missing)) => {
+                self.discard_instance(scope);
+                self.wait_for_table(scope, missing);
+            }
             Err(error) => self.handle_runtime_error(scope, error),
         }
         self.account_bytes(scope);
+    }
+
+    #[cold]
+    fn wait_for_table(&mut self, scope: &mut Scope<'_>, missing: MissingTableData) {
+        metrics::counter!("tailfold_agent_table_waits_total").increment(1);
+        scope.request_table_data(self.app, &missing);
+        self.table_wait = Some(Box::new((missing, scope.now + TABLE_RETRY_INTERVAL)));
     }
 
     /// Omits replay, which a move causes and which would then cause the next move, migrations, and the

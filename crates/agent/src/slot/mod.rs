@@ -38,6 +38,7 @@ use tailfold_protocol::{
     step::{Position, StepVerdict},
     timer::FoldPoint,
 };
+use tailfold_runtime::MissingTableData;
 
 use self::{delta::DeltaState, restore::Restore, snapshot::SnapshotState};
 pub use self::{
@@ -133,6 +134,8 @@ pub struct Slot {
     deltas: DeltaState,
     swept_at: MonotonicTime,
     retry_at: MonotonicTime,
+    /// What the next transaction lacks, and when it is repeated regardless.
+    table_wait: Option<Box<(MissingTableData, MonotonicTime)>>,
     initial_deployment: DeploymentId,
     boundaries: Vec<Boundary>,
     skips: Box<[Skip]>,
@@ -175,6 +178,7 @@ impl Slot {
             queries: None,
             unverified: None,
             retry_at: MonotonicTime(0),
+            table_wait: None,
             app: assignment.app,
             initial_deployment: assignment.initial_deployment,
             boundaries: Vec::new(),

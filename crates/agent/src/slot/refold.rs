@@ -40,10 +40,12 @@ impl Slot {
             && is_awaiting_refold(scope, self.app, instance)
             && let Some(tail) = instance.workload.get_unverified_tail()
         {
+            let tables = scope.get_table_view(self.app).clone();
             let build_plan = || RefoldPlan {
                 tail: tail.clone(),
                 app: self.app,
                 key: self.key.clone(),
+                tables,
                 initial_deployment: self.initial_deployment,
                 boundaries: self.boundaries.clone(),
                 skips: self.skips.clone(),

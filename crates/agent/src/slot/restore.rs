@@ -196,6 +196,7 @@ impl Slot {
         }
         let decode_chunks = restore.take_decoding(&program, chunk_count);
         let (skips, key) = (self.skips.clone(), self.key.clone());
+        let tables = scope.get_table_view(self.app).clone();
         let observer = scope.host.config.state_observer_for_tests;
         let (delta_runs, offset) = self.deltas.take_job_runs(restore.get_offset());
         let create_instance = move || {
@@ -205,6 +206,7 @@ impl Slot {
             };
             workload.set_skips(&skips);
             workload.set_key(key);
+            workload.set_table_source(tables);
             let mut instance = Box::new(WorkloadInstance::new(workload, observer));
             delta_runs.iter().try_for_each(|run| instance.apply_deltas(run)).map(|()| instance)
         };

@@ -9,7 +9,7 @@ mod difference;
 mod plan;
 mod redrives;
 
-use std::{collections::BTreeMap, sync::Arc};
+use std::collections::BTreeMap;
 
 use tailfold_protocol::{
     DeploymentId, InputOffset, OutputOffset, Timestamp,
@@ -19,7 +19,6 @@ use tailfold_protocol::{
     step::Position,
 };
 use tailfold_runtime::{LossCheck, Program, Workload};
-use tailfold_table::Table;
 
 use self::{difference::CommittedResults, redrives::Redrives};
 pub use self::{
@@ -27,7 +26,7 @@ pub use self::{
     plan::{Plan, locate_state},
 };
 use crate::{
-    AuditError,
+    AuditError, TableLoader,
     history::WorkloadHistory,
     replay::{Replay, get_first_input, visit_inputs},
     span::Span,
@@ -45,7 +44,8 @@ enum Candidate {
 pub struct TrialSetup {
     key: String,
     program: Program,
-    table_overrides: Arc<BTreeMap<String, Table>>,
+    /// With the plan's overrides.
+    tables: TableLoader,
     /// The programs between a state and the candidate, by the deployment of that state's position.
     paths: BTreeMap<DeploymentId, Vec<Program>>,
     redrives: Redrives,
@@ -61,17 +61,16 @@ impl TrialSetup {
         Ok(Self {
             key: history.source.key.clone(),
             program: plan.candidate.clone(),
-            table_overrides: plan.table_overrides.clone(),
+            tables: history.create_table_loader().with_overrides(plan.table_overrides.clone()),
             paths: plan.load_period_paths(history).await?,
             redrives: Redrives::load(history, info).await?,
         })
     }
 
-    fn create_candidate(&self, mut workload: Workload) -> Candidate {
-        if !self.table_overrides.is_empty() {
-            workload.set_table_source(self.table_overrides.clone());
-        }
-        Candidate::Running(Replay::new(workload, Default::default()).into())
+    fn create_candidate(&self, workload: Workload) -> Candidate {
+        Candidate::Running(
+            Replay::new(workload, Default::default()).with_tables(self.tables.clone()).into(),
+        )
     }
 }
 

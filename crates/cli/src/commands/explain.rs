@@ -133,6 +133,9 @@ fn format_transaction(heading: &str, input: &ExplainedInput) -> String {
     if matches!(input.cause, None | Some(CauseReport::Message { .. })) {
         add_line("data", &format_payload(&input.data.0));
     }
+    for lookup in &input.lookups {
+        add_line("lookup", &lookup.to_string());
+    }
     for output in &input.outputs {
         match output {
             Output::Data(payload) => add_line("output", &format_payload(&payload.0)),

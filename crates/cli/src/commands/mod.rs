@@ -34,6 +34,7 @@ mod state;
 mod states;
 mod status;
 mod subscribe;
+mod table;
 mod token;
 mod top;
 mod verify;
@@ -74,6 +75,9 @@ pub enum Command {
     Query(query::Arguments),
     /// Print the outputs of all workloads of an application as they commit
     Subscribe(subscribe::Arguments),
+    /// Publish, update and read the tables that an application's workloads share
+    #[command(subcommand)]
+    Table(table::Command),
     /// Show the health of the cluster, or why a workload is stalled
     Status(status::Arguments),
     /// Show the busiest applications, agents and workloads, and the headroom
@@ -165,6 +169,7 @@ impl Command {
             Self::Read(arguments) => block_on(read::run_command(arguments)),
             Self::Query(arguments) => block_on(query::run_command(arguments)),
             Self::Subscribe(arguments) => block_on(subscribe::run_command(arguments)),
+            Self::Table(command) => block_on(table::run_command(command)),
             Self::Status(arguments) => block_on(status::run_command(arguments)),
             Self::Top(arguments) => block_on(top::run_command(arguments)),
 

@@ -7,7 +7,9 @@ use std::{
 };
 
 use anyhow::{Context, ensure};
-use tailfold_audit::{Auditor, Mismatch, Verification, WorkloadVerification, verify_export};
+use tailfold_audit::{
+    Auditor, Mismatch, TableVersionReport, Verification, WorkloadVerification, verify_export,
+};
 use tailfold_runtime::{Runtime, RuntimeConfig};
 
 use super::state::format_timer_counts;
@@ -88,9 +90,19 @@ pub fn format_period(verb: &str, report: &WorkloadVerification) -> String {
     let start = report.from_time.map(|time| format!(" ({time})")).unwrap_or_default();
     let end = report.to_time.map_or(format!("offset {to_offset}"), |time| time.to_string());
     let timers = format_timer_counts(report.fired_timer_count, report.unfired_timer_count);
+    let tables = String::from_iter(
+        report.tables.chunk_by(|left, right| left.table == right.table).map(|versions| {
+            let TableVersionReport { table, version, digest } = &versions[versions.len() - 1];
+            let earlier = match versions.len() - 1 {
+                0 => String::new(),
+                count => format!(", and {count} earlier (see --json)"),
+            };
+            format!("\ntable       {} version {version} {digest}{earlier}", escape_controls(table))
+        }),
+    );
     format!(
         "{verb} {}/{} from offset {from_offset}{start} to {to_offset}, with {output_count} outputs. At {end}:\n{timers}\
-         digest      {state_digest}\nchain hash  {chain_hash}",
+         digest      {state_digest}\nchain hash  {chain_hash}{tables}",
         escape_controls(&report.app),
         escape_controls(&report.key)
     )

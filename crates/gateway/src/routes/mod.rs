@@ -18,6 +18,7 @@ mod read;
 mod releases;
 mod search;
 mod streams;
+mod tables;
 mod workloads;
 
 use std::sync::Arc;
@@ -50,6 +51,11 @@ pub(crate) fn create_router(gateway: Arc<Gateway>) -> Router {
         .routes(routes!(import::import_file))
         .routes(routes!(import::abandon_file))
         .routes(routes!(import::finish_import))
+        .routes(routes!(tables::list_tables))
+        .routes(routes!(tables::publish_table, tables::update_table))
+        .routes(routes!(tables::restore_table))
+        .routes(routes!(tables::list_table_versions))
+        .routes(routes!(tables::read_table_row))
         .routes(routes!(append::append_lines))
         .routes(routes!(append::append_input, read::read_inputs))
         .routes(routes!(append::wait_for_input))

@@ -33,7 +33,9 @@ pub(super) fn add_error_responses(mut description: openapi::OpenApi) -> openapi:
         ResponseBuilder::new().description("An error").content("application/json", content).build();
     for item in description.paths.paths.values_mut() {
         for operation in
-            [&mut item.get, &mut item.put, &mut item.post, &mut item.delete].into_iter().flatten()
+            [&mut item.get, &mut item.put, &mut item.post, &mut item.patch, &mut item.delete]
+                .into_iter()
+                .flatten()
         {
             operation.responses.responses.insert("default".into(), response.clone().into());
         }

@@ -10,13 +10,17 @@
 //!   blobs that it names, or every other log node has answered that it lacks them.
 //! - The replica holds a handle of each blob that its log or its checkpoint names.
 
-use std::{collections::BTreeMap, sync::Arc, time::Duration};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+    time::Duration,
+};
 
 use bytes::Bytes;
 use tailfold_consensus::RaftNode;
 use tailfold_health::PeerView;
 use tailfold_protocol::{
-    Digest, GroupId, MonotonicTime, NodeId, Term,
+    Digest, GroupId, LogIndex, MonotonicTime, NodeId, Term,
     replication::{EntryKind, GroupMessage, LogEntry, RaftBody, RaftMessage},
 };
 use tailfold_storage::{BlobHandle, BlobStore};
@@ -28,6 +32,8 @@ const ANNOUNCEMENT_INTERVAL: Duration = Duration::from_millis(500);
 const STAGING_LIFETIME: Duration = Duration::from_secs(5);
 /// Once a majority has a blob, the other followers get this long. Each then lags until it has it.
 const MAX_MINORITY_DELAY: Duration = Duration::from_secs(2);
+
+const MAX_RELEASE_COUNT: usize = 4096;
 
 type Handles = BTreeMap<Digest, BlobHandle>;
 
@@ -52,8 +58,12 @@ struct Announcement {
 pub struct ReplicaBlobs {
     group: GroupId,
     store: Arc<BlobStore>,
-    /// Named by applied entries. A group never releases them.
+    /// Named by applied entries, and not released.
     applied: Handles,
+    /// Those of `applied` whose release this replica has proposed, with the term.
+    releasing: (Term, BTreeSet<Digest>),
+    /// Released at an index that the durable checkpoint has not reached.
+    released: Vec<(LogIndex, BlobHandle)>,
     /// Named by later entries of the log.
     unapplied: Handles,
     /// Named by the last append that was discarded, with its term.
@@ -83,6 +93,8 @@ impl ReplicaBlobs {
             applied: acquire_blobs(&store, checkpoint_digests.iter().copied(), None),
             unapplied: acquire_blobs(&store, list_unapplied_digests(raft), None),
             awaited: Default::default(),
+            releasing: Default::default(),
+            released: Vec::new(),
             imported: Handles::new(),
             staging_term: None,
             stagings: BTreeMap::new(),
@@ -95,8 +107,33 @@ impl ReplicaBlobs {
         self.applied.keys().copied().collect()
     }
 
-    pub fn is_applied(&self, digest: Digest) -> bool {
+    fn is_applied(&self, digest: Digest) -> bool {
         self.applied.contains_key(&digest)
+    }
+
+    /// See [`tailfold_service::Consensus::has_blob`].
+    pub fn is_named(&self, digest: Digest) -> bool {
+        self.is_applied(digest) && !self.releasing.1.contains(&digest)
+    }
+
+    /// See [`tailfold_service::Consensus::retain_blobs`].
+    pub fn retain_blobs(&mut self, raft: &mut RaftNode, is_needed: &dyn Fn(&Digest) -> bool) {
+        let is_unused = |digest: &Digest| self.is_named(*digest) && !is_needed(digest);
+        let unused =
+            Vec::from_iter(self.applied.keys().copied().filter(is_unused).take(MAX_RELEASE_COUNT));
+        if !unused.is_empty() && raft.can_propose() {
+            let data = Bytes::from_iter(unused.iter().flat_map(|digest| digest.0));
+            raft.propose_entry(EntryKind::BlobRelease, data);
+            self.releasing.0 = raft.get_term();
+            self.releasing.1.extend(unused);
+        }
+    }
+
+    pub fn record_applied_release(&mut self, index: LogIndex, entry: &LogEntry) {
+        for digest in entry.list_released_blobs() {
+            self.releasing.1.remove(&digest);
+            self.released.extend(self.applied.remove(&digest).map(|handle| (index, handle)));
+        }
     }
 
     pub fn record_applied_blob(&mut self, digest: Digest) {
@@ -116,8 +153,10 @@ impl ReplicaBlobs {
             && entries.iter().any(|entry| entry.kind == EntryKind::Blob)
         {
             let digests = entries.iter().filter_map(LogEntry::find_blob);
-            let digests = digests.filter(|digest| !self.is_applied(*digest));
-            let handles = acquire_blobs(&self.store, digests, Some(message.from.get_node()));
+            let mut handles = acquire_blobs(&self.store, digests, Some(message.from.get_node()));
+            // An entry between the applied ones and this one can release the blob.
+            let applied = handles.extract_if(.., |digest, _| self.applied.contains_key(digest));
+            self.unapplied.extend(applied);
             if handles.values().any(BlobHandle::is_pending) {
                 if message.term >= self.awaited.0 {
                     self.awaited = (message.term, handles);
@@ -153,7 +192,7 @@ impl ReplicaBlobs {
         digest: Digest,
         source: Option<NodeId>,
     ) -> bool {
-        if self.is_applied(digest) {
+        if self.is_named(digest) {
             return true;
         }
         let staging = self.stagings.entry(digest).or_insert_with(|| Staging {
@@ -181,8 +220,9 @@ impl ReplicaBlobs {
         }
     }
 
-    /// Releases the blobs of truncated entries and of abandoned stagings.
-    pub fn tick(&mut self, raft: &RaftNode, now: MonotonicTime) {
+    /// Drops the handles of truncated entries, of abandoned stagings and of earlier checkpoints.
+    pub fn tick(&mut self, raft: &RaftNode, now: MonotonicTime, durable_index: LogIndex) {
+        self.released.retain(|(index, _)| *index > durable_index);
         if !self.unapplied.is_empty() {
             let digests = Vec::from_iter(list_unapplied_digests(raft));
             self.unapplied.retain(|digest, _| digests.contains(digest));
@@ -204,6 +244,9 @@ impl ReplicaBlobs {
             peers.queue_message(leader, group, GroupMessage::BlobStaged { digest });
         }
         let term = raft.get_leading_term();
+        if term != Some(self.releasing.0) {
+            self.releasing.1.clear();
+        }
         if std::mem::replace(&mut self.staging_term, term) != term {
             self.stagings.clear();
         }

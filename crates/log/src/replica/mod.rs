@@ -359,7 +359,8 @@ impl Replica {
             lane.node.publish_report(self.group, report);
         }
         self.apply_pacing.tick();
-        self.host.blobs.tick(&self.raft, lane.now.monotonic);
+        let durable_index = self.host.get_store().get_durable_index();
+        self.host.blobs.tick(&self.raft, lane.now.monotonic, durable_index);
         self.apply_stall.tick(&self.raft);
         self.store_health.tick(
             self.host.get_store(),
@@ -564,6 +565,10 @@ impl Replica {
                     .find_blob()
                     .into_iter()
                     .for_each(|digest| self.host.blobs.record_applied_blob(digest));
+                self.checkpoints.blob_digests = self.host.blobs.list_applied_digests();
+            }
+            EntryKind::BlobRelease => {
+                self.host.blobs.record_applied_release(index, entry);
                 self.checkpoints.blob_digests = self.host.blobs.list_applied_digests();
             }
             EntryKind::Command | EntryKind::Seal => {}

@@ -138,7 +138,13 @@ pub fn recover_log(
         return None;
     }
     let convert_entry = |entry: Entry| {
-        let kinds = [EntryKind::Command, EntryKind::Membership, EntryKind::Seal, EntryKind::Blob];
+        let kinds = [
+            EntryKind::Command,
+            EntryKind::Membership,
+            EntryKind::Seal,
+            EntryKind::Blob,
+            EntryKind::BlobRelease,
+        ];
         let kind = kinds.into_iter().find(|kind| *kind as u8 == entry.kind)?;
         Some(LogEntry { term: entry.term, kind, data: entry.data })
     };

@@ -75,11 +75,15 @@ impl Consensus for ConsensusView<'_> {
     }
 
     fn has_blob(&self, digest: Digest) -> bool {
-        self.blobs.is_applied(digest)
+        self.blobs.is_named(digest)
     }
 
     fn require_blob(&mut self, digest: Digest, source: Option<NodeId>) -> bool {
         self.blobs.require_blob(self.now, digest, source)
+    }
+
+    fn retain_blobs(&mut self, is_needed: &dyn Fn(&Digest) -> bool) {
+        self.blobs.retain_blobs(self.raft, is_needed);
     }
 
     fn step_down(&mut self) {

@@ -174,6 +174,9 @@ impl<S: ReplayedState> Replay<S> {
                 replay.position = stamped.get_position();
                 let entry = stamped.entry;
                 replay.blob_digests.extend(entry.find_blob());
+                for digest in entry.list_released_blobs() {
+                    replay.blob_digests.remove(&digest);
+                }
                 if entry.kind == EntryKind::Command && !entry.data.is_empty() {
                     replay.state.replay_entry(&entry.data, &mut replay.store)?;
                 }

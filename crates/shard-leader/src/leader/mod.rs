@@ -35,6 +35,7 @@ use crate::{
     scans::{Listings, SummaryScanner},
     status::Describer,
     subscriptions::Subscriptions,
+    tables::TableSync,
     timer_scheduler::TimerScheduler,
     usage::UsageRecorder,
 };
@@ -66,6 +67,7 @@ pub struct Leader {
     live_queries: LiveQueries,
     subscriptions: Subscriptions,
     pub configuration: ConfigurationSync,
+    tables: TableSync,
     relay: Relay,
     timer_scheduler: TimerScheduler,
     latency: LatencyRecorder,
@@ -102,6 +104,7 @@ impl Leader {
             live_queries: LiveQueries::default(),
             subscriptions: Subscriptions::new(isolation.clone()),
             configuration: ConfigurationSync::default(),
+            tables: TableSync::default(),
             relay: Relay::default(),
             timer_scheduler: TimerScheduler::default(),
             latency: LatencyRecorder::default(),
@@ -148,6 +151,11 @@ impl Leader {
                     &mut AgentCommands { proposals, backlog_digests: &mut self.backlog_digests };
                 let shard = ShardAccess { state, store, proposals };
                 self.dispatcher.handle_message(context, shard, session, message);
+            }
+            Message::Response { result, .. }
+                if self.tables.is_own_connection(session.connection) =>
+            {
+                self.tables.handle_response(context, result);
             }
             Message::Response { id, result } => {
                 self.relay.handle_response(context, (session.connection, id), &result);
@@ -198,6 +206,9 @@ impl Leader {
     pub fn handle_disconnection(&mut self, context: &mut Context<'_>, connection: ConnectionId) {
         self.dispatcher.handle_disconnection(context, connection);
         self.configuration.handle_disconnection(context, connection);
+        if self.tables.is_own_connection(connection) {
+            self.tables.close_connection(context);
+        }
         self.relay.handle_disconnection(context, connection);
         self.subscriptions.handle_disconnection(connection);
         self.proposals.handle_disconnection(connection);
@@ -257,6 +268,7 @@ impl Leader {
                 &mut self.proposals,
                 &mut self.dispatcher,
             ),
+            self.tables.poll(context, state, &mut self.proposals, &mut self.dispatcher),
             self.relay.poll(context, state, &mut self.proposals),
             self.advance_idle_time(now, state),
             self.propose_entry(context, state, store, is_store_full),
@@ -349,6 +361,12 @@ impl Leader {
             self.listings.find_ready_time(now, shares),
             summary_deadline,
             self.output_expiry.poll(context, (state, store), &mut self.proposals),
+            self.tables.poll_background(
+                context,
+                (state, store),
+                &mut self.proposals,
+                !self.configuration.has_staged_module(),
+            ),
             self.key_queries.poll(context, state, store, shares),
             self.subscriptions.read_history(context, state, store),
         ];
@@ -440,6 +458,7 @@ impl Leader {
     pub fn close(mut self, context: &mut Context<'_>) {
         self.dispatcher.close(context);
         self.configuration.close_connection(context);
+        self.tables.close_connection(context);
         self.relay.close(context);
         self.proposals.fail_waiters(context);
         let requesters = (self.reads.into_requesters())

@@ -212,7 +212,14 @@ impl Leader {
             self.reads.queue_query(read, Query::Blob { digest, range });
             return Ok(());
         }
-        match select_answer(&self.create_describer(context, state), store, &read)? {
+        let answer = match read.request {
+            ShardRequest::ReadTables { app, query } => {
+                let time = context.consensus.get_majority_time(context.now).unwrap_or(state.time);
+                self.tables.select_answer(state, time, (app, query))?
+            }
+            _ => select_answer(&self.create_describer(context, state), store, &read)?,
+        };
+        match answer {
             Answer::Response(response) => read.requester.send_shard_result(context, Ok(response)),
             Answer::Query(query) => self.reads.queue_query(read, query),
             Answer::FindKeys(queries) => self.key_queries.add_request(read, queries),

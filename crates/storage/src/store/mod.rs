@@ -97,6 +97,8 @@ pub struct GroupStore {
     is_uploader: bool,
     retention_decoder: Option<RetentionDecoder>,
     holds: Arc<HoldStarts>,
+    /// See [`Self::set_input_floor`].
+    input_floors: std::collections::BTreeMap<u32, u64>,
 }
 
 impl GroupStore {
@@ -255,6 +257,23 @@ impl GroupStore {
     pub fn find_trimmed_time(&self) -> Option<Timestamp> {
         let segments = &self.manifest.segments;
         segments[..count_bases(segments)].last().map(|base| base.extent.sealed_at)
+    }
+
+    /// Lets trims drop the inputs below `offset` of a `workload` that has no snapshots.
+    pub fn set_input_floor(
+        &mut self,
+        workload: WorkloadIndex,
+        offset: tailfold_protocol::InputOffset,
+    ) {
+        self.input_floors.insert(workload.0, offset.0);
+    }
+
+    /// Returns whether the store has only what a trim keeps of the records up to `time`.
+    pub fn is_trimmed_through(&self, time: Timestamp) -> bool {
+        let segments = &self.manifest.segments;
+        let (bases, later) = segments.split_at(count_bases(segments));
+        bases.last().is_some_and(|base| base.extent.sealed_at >= time)
+            || (later.is_empty() && !self.list_memtables().any(Memtable::has_records))
     }
 
     /// Returns the oldest retained output sequence.

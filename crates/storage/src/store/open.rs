@@ -132,6 +132,7 @@ impl GroupStore {
             base_compaction: Default::default(),
             is_uploader: true,
             retention_decoder: None,
+            input_floors: Default::default(),
         };
         store.update_seal_threshold();
         store.update_corruption();

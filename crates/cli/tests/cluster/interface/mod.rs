@@ -40,5 +40,6 @@ mod retried_changes;
 mod rewinds;
 mod rewound_readers;
 mod state_changes;
+mod tables;
 mod timers;
 mod workloads;
