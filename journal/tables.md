@@ -17,5 +17,6 @@ The goal was one update a second for 400 days, which is 35 million versions, bes
 
 - An update waits behind a publication that a shard is still staging, because sets are installed in order.
 - Each retained blob has a digest in the checkpoints, and stays on the disks of the log nodes. An update creates one only when a merge exceeds 256 KiB.
+- The records between the floor and the horizon, which span up to a fifth of it, stay in the base segment, and each trim rewrites them.
 - The blocks that replays load do not count toward a gateway's memory budget.
 - One workload without a later snapshot keeps every later version of its application in its shard.

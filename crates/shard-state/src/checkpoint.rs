@@ -69,6 +69,10 @@ impl WorkloadTable {
         holds: &HoldStarts,
     ) -> Result<WorkloadRetention, DecodeError> {
         let workload: Workload = decode_stored(state)?;
+        // A hold keeps the floor of a table log from advancing.
+        if workload.is_table_log() {
+            return Ok(WorkloadRetention::default());
+        }
         Ok(WorkloadRetention {
             open_faults: workload.get_faults().list_open().to_vec(),
             held_from: holds.find_start(workload.app, Some(&workload.key)).map(|start| start.time),

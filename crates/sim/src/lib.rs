@@ -29,6 +29,7 @@ mod restore;
 mod runaway;
 mod scenarios;
 mod simulation;
+mod tables;
 mod traffic;
 mod transfers;
 mod variant;
@@ -149,7 +150,18 @@ fn run_round(simulation: &mut Simulation) -> Result<(), Violation> {
 }
 
 fn summarize_run(
-    Simulation { world, history, faults, imports, kafka, payments, restores, transfers, .. }: &Simulation,
+    Simulation {
+        world,
+        history,
+        faults,
+        imports,
+        kafka,
+        payments,
+        restores,
+        tables,
+        transfers,
+        ..
+    }: &Simulation,
 ) -> RunSummary {
     let acknowledged =
         history.appends.iter().filter(|append| append.state == AppendState::Acknowledged);
@@ -185,6 +197,9 @@ fn summarize_run(
         ("boundaries among timers", transfers.order_counts.divided_boundary_count),
         ("redriven timers", transfers.order_counts.redriven_timer_count),
         ("skipped timers", transfers.order_counts.skipped_timer_count),
+        ("compared lookups", tables.lookup_count),
+        ("lookups after an update", tables.probe_count),
+        ("shards with released tables", tables.released_count),
         ("tasks", world.step_count),
     ];
     let fault_counts =

@@ -239,6 +239,8 @@ impl Simulation {
             self.run_restore_pause()?;
         } else if self.profile.variant.has_transfers() {
             self.run_paused_transfers()?;
+        } else if self.profile.variant.has_tables() {
+            self.deploy_tables()?;
         } else if self.profile.variant.has_imports() {
             self.continue_imports()?;
         }

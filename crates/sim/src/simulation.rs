@@ -38,6 +38,7 @@ pub struct Simulation {
     pub imports: crate::imports::Imports,
     pub payments: crate::payments::Payments,
     pub restores: crate::restore::Restores,
+    pub tables: crate::tables::Tables,
     pub transfers: crate::transfers::Transfers,
 }
 
@@ -93,6 +94,7 @@ impl Simulation {
             imports: Default::default(),
             payments: Default::default(),
             restores: Default::default(),
+            tables: Default::default(),
             transfers: Default::default(),
         };
         let request = simulation.build_deploy_request();
@@ -102,6 +104,9 @@ impl Simulation {
         }
         if simulation.profile.variant == crate::Variant::Kafka {
             simulation.start_kafka_clients()?;
+        }
+        if simulation.profile.variant.has_tables() {
+            simulation.deploy_tables()?;
         }
         if simulation.profile.variant.has_payments() {
             simulation.deploy_payments()?;

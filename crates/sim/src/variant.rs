@@ -56,6 +56,10 @@ pub enum Variant {
     Imports,
     /// Both `restore` and `imports`, which continue in each restored cluster
     RestoredImports,
+    /// A second application reads tables, which concurrent clients update and replace
+    Tables,
+    /// Both `restore` and `tables`
+    RestoredTables,
 }
 
 impl Variant {
@@ -66,12 +70,17 @@ impl Variant {
                 | Self::RestoredTransfers
                 | Self::RestoredPayments
                 | Self::LimitedDevices
+                | Self::RestoredTables
                 | Self::RestoredImports
         )
     }
 
     pub(crate) fn has_imports(self) -> bool {
         matches!(self, Self::Imports | Self::RestoredImports)
+    }
+
+    pub(crate) fn has_tables(self) -> bool {
+        matches!(self, Self::Tables | Self::RestoredTables)
     }
 
     pub(crate) fn has_payments(self) -> bool {
@@ -105,6 +114,8 @@ impl Variant {
             | Self::LimitedDevices
             | Self::Waits
             | Self::Runaway
+            | Self::Tables
+            | Self::RestoredTables
             | Self::Imports
             | Self::RestoredImports
             | Self::RestoredTransfers => None,

@@ -177,3 +177,13 @@ fn imports_each_record_once_and_repeats_no_payout_of_the_old_system() {
         assert!(count >= min_count, "{name}: {count}");
     }
 }
+
+#[test]
+fn replays_every_lookup_despite_faults_trims_and_restores() {
+    let mut runs = run_seeds(0..30, Variant::Tables);
+    assert_eq!(repeat_seeds(0..4, Variant::Tables), runs[..4]);
+    runs.extend(run_seeds(30..38, Variant::RestoredTables));
+    for name in ["compared lookups", "lookups after an update", "shards with released tables"] {
+        assert!(runs.iter().any(|run| run.counts[name] > 0), "no run has {name}");
+    }
+}

@@ -31,6 +31,7 @@ mod second_subscribers;
 mod sources;
 pub mod statistics;
 mod summary;
+pub mod tables;
 mod verifier;
 
 use std::{fmt, path::Path};
@@ -119,9 +120,16 @@ pub async fn run_benchmark(
     for node in cluster.list_nodes(Role::Agent).into_iter().take(slow_count as usize) {
         cluster.throttle.set_speed(node, SLOW_AGENT_SPEED);
     }
+    let mut tables = load.tables;
+    if load.profile == Profile::Random
+        && options.cluster.upgrade_from.is_none()
+        && !tables.is_enabled()
+    {
+        tables = tables::TableOptions::draw(seed);
+    }
     cluster
         .supervise_nodes(run_load(
-            &LoadOptions { seed: Some(seed), ..options.load.clone() },
+            &LoadOptions { seed: Some(seed), tables, ..options.load.clone() },
             &cluster.get_access(),
             Some(&cluster),
             report_progress,

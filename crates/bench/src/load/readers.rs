@@ -104,7 +104,7 @@ impl Readers {
                         if app.plan.protocol.is_kafka() { Timestamp(0) } else { input.timestamp };
                     if !self.verifier.workloads[rank].has_effect_inputs {
                         actual.add_input(&InputRecord { timestamp, ..input });
-                    } else if input.cause == Default::default() {
+                    } else if input.cause.remove_marks() == Default::default() {
                         let offset = InputOffset(actual.length);
                         actual.add_input(&InputRecord { offset, timestamp, ..input });
                     }

@@ -17,7 +17,9 @@ pub(super) struct MetadataLink {
     /// The end of the request's timeout, or of the delay after a failure.
     deadline: MonotonicTime,
     leader_hint: Option<NodeId>,
-    /// The node of the last connection. The next one is to another node, unless a hint names it.
+    /// Whether the connection has followed a hint. Its own hint is ignored, because stale ones can form a cycle.
+    is_hinted: bool,
+    /// The node of the last connection without a hint. The next one is to another node.
     dialed_node: Option<NodeId>,
 }
 
@@ -58,8 +60,11 @@ impl MetadataLink {
             map.metadata_group.replicas.first().copied().filter(|_| self.dialed_node.is_none());
         let nodes = map.list_nodes(Role::Log).map(|(node, _)| node);
         let next = nodes.min_by_key(|node| (Some(*node) <= self.dialed_node, *node));
-        let node = self.leader_hint.take().or(first).or(next)?;
-        self.dialed_node = Some(node);
+        self.is_hinted = self.leader_hint.is_some();
+        let node = match self.leader_hint.take() {
+            Some(node) => node,
+            None => *self.dialed_node.insert(first.or(next)?),
+        };
         Some((
             context.network.connect(&map.get_target(node, map.get_lane(GroupId::METADATA))?),
             node,
@@ -77,7 +82,9 @@ impl MetadataLink {
                 (self.is_waiting, self.deadline) = (false, context.now.monotonic);
                 return Some((self.connection?.1, response));
             }
-            Err(Error::NotLeader { leader, .. }) => self.leader_hint = leader,
+            Err(Error::NotLeader { leader, .. }) => {
+                self.leader_hint = leader.filter(|_| !self.is_hinted)
+            }
             unexpected => tracing::debug!(?unexpected, "a request about tables failed"),
         }
         self.close_connection(context);

@@ -210,7 +210,7 @@ impl TableSync {
                 ShardResponse::Inputs(batch)
             }
             (TableQuery::NextId { time: requested }, _) => {
-                let (start, end) = (state.horizon_start, time.max(state.time));
+                let (start, end) = (state.get_history_start(app, ""), time.max(state.time));
                 match tables {
                     _ if requested < start => {
                         return Err(Error::BeforeHorizon { requested, start, end });

@@ -104,7 +104,7 @@ impl TableRetention {
 }
 
 fn release_sets(state: &ShardState, store: &GroupStore, proposals: &mut Proposals) {
-    for (&app, tables) in &state.tables {
+    for (&app, tables) in state.tables.iter().filter(|(app, _)| !state.has_hold(**app)) {
         let is_expired = |time| time < state.horizon_start && store.is_trimmed_through(time);
         if let Some(&(_, floor)) = tables.bounds.iter().rfind(|(time, _)| is_expired(*time)) {
             proposals.push_command(Command::ReleaseTables { app, floor });

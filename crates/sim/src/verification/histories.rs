@@ -144,6 +144,9 @@ impl Simulation {
         if self.profile.variant.has_imports() {
             self.verify_imports()?;
         }
+        if self.profile.variant.has_tables() {
+            self.verify_tables()?;
+        }
         self.verify_kafka_clients()?;
         let request = Request::Shard(ShardRequest::GetStatus);
         for shard in self.world.config.initial_map.list_shards() {

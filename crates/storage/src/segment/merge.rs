@@ -98,8 +98,13 @@ pub(super) fn write_table(
 pub(crate) fn trim_segments(
     segments: &[Segment],
     faults: &OpenFaults,
+    input_floors: &std::collections::BTreeMap<u32, u64>,
 ) -> Result<Segment, StorageError> {
-    write_base(segments, 0, faults, &select_kept_records(segments, faults)?)
+    let mut selections = select_kept_records(segments, faults)?;
+    input_floors
+        .iter()
+        .for_each(|(workload, floor)| selections.0.set_input_floor(*workload, *floor));
+    write_base(segments, 0, faults, &selections)
 }
 
 /// Returns the selection for the keyed streams, and that for the outputs.

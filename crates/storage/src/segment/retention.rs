@@ -119,6 +119,11 @@ impl Selection {
         Ok(Self::select_from_snapshots(workloads.into_iter().filter_map(take_last)))
     }
 
+    /// Drops the inputs below `floor` of a `workload` that has no snapshot.
+    pub(super) fn set_input_floor(&mut self, workload: u32, floor: u64) {
+        self.0.entry(workload).or_default()[Stream::Inputs as usize] = KeySet::new([], floor);
+    }
+
     /// Also keeps the inputs of `rejections`, which are sorted. Returns the selection of their outputs.
     pub(super) fn add_rejections(&mut self, rejections: &[RecordId]) -> Self {
         let mut outputs = Self(HashMap::new(), KeySet::new([], u64::MAX));

@@ -80,6 +80,7 @@ impl GroupStore {
         let can_archive = storage.archive.is_some()
             && self.manifest.version >= FormatVersion::V3
             && !compaction.should_archive_expired;
+        let input_floors = self.input_floors.clone();
         let job = move || -> Result<Completion, StorageError> {
             let rules = read_rules()?;
             let mut results = None;
@@ -92,7 +93,7 @@ impl GroupStore {
                     let expired_objects =
                         expired.map(|input| input.expire_object(delete_at)).collect();
                     results = Some(TrimResults { held_segments, expired_objects });
-                    trim_segments(&inputs, &rules.faults)
+                    trim_segments(&inputs, &rules.faults, &input_floors)
                 },
             );
             if result.as_ref().is_err_and(is_disk_full) {
