@@ -288,7 +288,9 @@ impl Trial {
         // The candidate's timers can be due although no input follows, so this record stands for one.
         let table_version =
             next_input.map_or(self.table_version, |input| input.cause.get_marks().table_version);
-        let (marks, mut buffer) = (InputMarks { table_version, ..Default::default() }, Vec::new());
+        let imported_at = next_input.and_then(|input| input.cause.get_marks().imported_at);
+        let (marks, mut buffer) =
+            (InputMarks { table_version, imported_at, ..Default::default() }, Vec::new());
         let cause = EncodedCause::default().with_marks(&marks, &mut buffer);
         let end = InputRecord { offset: self.next_offset, timestamp: time, data: &[], cause };
 

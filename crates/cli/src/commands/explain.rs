@@ -118,7 +118,7 @@ fn format_transaction(heading: &str, input: &ExplainedInput) -> String {
         add_line(
             "import",
             &format!(
-                "imported at {time}; no subscriber got its outputs unasked, and its messages were not delivered"
+                "imported at {time}; its outputs are withheld from subscribers, and its messages are not delivered"
             ),
         );
     }

@@ -68,7 +68,11 @@ impl LineSource for FileLines {
         if self.reader.get_line_number().is_multiple_of(4096) {
             self.progress.set_position(self.reader.get_position_bytes());
         }
-        self.reader.read_record().map_err(|error| Error::InvalidRequest(format!("{error:#}")))
+        // The outermost context has the file's name, which the caller adds.
+        let name_bytes = self.reader.get_name().len() + ", ".len();
+        self.reader
+            .read_record()
+            .map_err(|error| Error::InvalidRequest(format!("{error:#}").split_off(name_bytes)))
     }
 
     fn rewind_lines(&mut self) -> Result<(), Error> {

@@ -7,9 +7,8 @@ use serde::{Deserialize, Serialize};
 use tailfold_audit::CauseReport;
 use tailfold_client::{Cursor, Receipt};
 use tailfold_protocol::{
-    GroupId, InputOffset, OutputOffset, Timestamp,
+    GroupId, Timestamp,
     codec::DecodeError,
-    effect::TimerId,
     origin::InputOrigin,
     records::{InputRecord, KeyedOutput, OutputBatch, OutputBody, OutputRecord},
 };
@@ -92,25 +91,21 @@ impl LineEncoder {
 
     pub fn write_output(&mut self, record: &OutputRecord<'_>) {
         self.write_raw("{");
-        self.write_output_fields(
-            record.offset,
-            record.input_offset,
-            record.timer_id,
-            record.is_imported,
-            record.body,
-        );
+        self.write_output_fields(record);
     }
 
     pub fn write_keyed_output(&mut self, record: &KeyedOutput<'_>) {
         self.write_value(r#"{"key":"#, record.key);
         self.write_raw(",");
-        self.write_output_fields(
-            record.offset,
-            record.input_offset,
-            record.timer_id,
-            record.is_imported,
-            record.body,
-        );
+        let KeyedOutput { offset, input_offset, timer_id, body, is_imported, .. } = *record;
+        self.write_output_fields(&OutputRecord {
+            offset,
+            input_offset,
+            timer_id,
+            chain_check: None,
+            body,
+            is_imported,
+        });
     }
 
     /// Writes the result of a successful append.
@@ -159,14 +154,8 @@ impl LineEncoder {
         self.write_raw("\n");
     }
 
-    fn write_output_fields(
-        &mut self,
-        offset: OutputOffset,
-        input_offset: InputOffset,
-        timer_id: Option<TimerId>,
-        is_imported: bool,
-        body: OutputBody<'_>,
-    ) {
+    fn write_output_fields(&mut self, record: &OutputRecord<'_>) {
+        let OutputRecord { offset, input_offset, timer_id, body, is_imported, .. } = *record;
         self.write_integer(r#""offset":"#, offset.0);
         self.write_integer(r#","input_offset":"#, input_offset.0);
         if let Some(timer_id) = timer_id {

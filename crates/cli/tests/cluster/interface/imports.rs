@@ -6,7 +6,9 @@ use base64::prelude::*;
 use serde_json::Value;
 use tailfold_client::{Client, ImportSource, RecordSlice};
 use tailfold_protocol::{Error, Timestamp, import::ImportRecord};
-use tailfold_transfer_guest::payouts::{Payout, build_source, format_input, format_state};
+use tailfold_transfer_guest::payouts::{
+    BANK_KEY, Payout, build_source, format_input, format_state,
+};
 use tailfold_transport::Clock;
 
 use super::{
@@ -131,6 +133,19 @@ async fn audits_go_by_the_original_times_once_the_import_is_finished() {
     ] {
         fixture.run_command(&command, "").await.get_text();
     }
+    fixture.write_file(
+        "other.wat",
+        build_source("old", false)
+            .replace("(i64.const 8)) (local.get $time))", "(i64.const 8)) (i64.const 1))"),
+    );
+    let differences =
+        fixture.run_command(&format!("backtest old other.wat {period}"), "").await.parse_lines();
+    let marks = Vec::from_iter(
+        differences
+            .iter()
+            .map(|line| (line["is_closing_timer"] == true, line["is_imported"] == true)),
+    );
+    assert_eq!(marks, [(true, true)], "{differences:?}");
     let inputs = fixture.run_command("read old a --inputs --json", "").await.parse_lines();
     let marks = Vec::from_iter(
         inputs.iter().map(|input| (input["offset"].as_u64().unwrap(), input["imported"] == true)),
@@ -227,6 +242,7 @@ async fn names_the_line_of_an_invalid_record_and_saves_nothing_of_its_file() {
         (format_lines(&[("c", get_past_time(-1))]), "is in the future"),
         (r#"{"key":"c","at":"2026-03-01 10:31"}"#.into(), "no time zone"),
         (r#"{"key":"c"}"#.into(), "no field"),
+        (r#"{"key":"c","#.into(), "JSON"),
     ] {
         let lines = format_lines(&[("b", time_us)]) + "\n" + &last_line;
         let reply = fixture.import_lines(&lines).await;
@@ -265,6 +281,24 @@ async fn names_the_line_of_an_invalid_record_and_saves_nothing_of_its_file() {
         (&report["record_count"], &report["incomplete_files"]),
         (&1.into(), &Value::Array(Vec::new()))
     );
+}
+
+#[tokio::test]
+async fn a_message_waits_until_the_import_of_its_receiver_is_finished() {
+    let module = build_source("old", false);
+    let fixture = Fixture::start_import(&module).await;
+    fixture.send("PUT /v1/apps/sender?send_to=old", module).await.parse_json();
+    fixture.run_command("append sender a --wait", &format_input('P', 0, "a", 0)).await.get_text();
+    let is_reported =
+        async || fixture.get("/v1/status").await.text.contains("is importing its history");
+    wait_until("the status names the waiting message", is_reported).await.unwrap();
+    fixture.import_lines(&format_lines(&[(BANK_KEY, get_past_time(100))])).await.parse_json();
+    fixture.run_command("import old --finish", "").await.get_text();
+    let expected =
+        [(Payout { kind: 'P', deadline_us: 0, is_timer: false, is_at_bank: true }, false)];
+    wait_until("the message arrives", async || fixture.list_payouts("").await == expected)
+        .await
+        .unwrap();
 }
 
 /// Fails after `remaining_count` reads.
