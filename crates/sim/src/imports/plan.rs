@@ -90,6 +90,22 @@ impl ImportSource for FailingFile<'_> {
     }
 }
 
+/// Interrupts runs at random times, until one completes. Returns whether that one has found a part of the file saved.
+async fn import_file(client: &Client, app: AppId, inputs: &[PlannedInput], seed: u64) -> bool {
+    let mut random = StdRng::seed_from_u64(seed);
+    loop {
+        let limit = Duration::from_millis(10 << random.random_range(1..10));
+        let failure_index = random.random_range(inputs.len()..3 * inputs.len());
+        let mut source = FailingFile { inputs, next_index: 0, read_count: 0, failure_index };
+        match timeout(limit, client.import_file(app, "history", &mut source)).await {
+            Ok(Ok(report)) => return (1..report.record_count).contains(&report.skipped_count),
+            Ok(Err(Error::InvalidRequest(reason))) => panic!("a valid file is refused: {reason}"),
+            result => tracing::info!(?result, "the import is interrupted"),
+        }
+        sleep(POLL_INTERVAL / 10).await;
+    }
+}
+
 async fn apply_change(client: &Client, change: Change) {
     while client.apply_change(change.clone(), None).await.is_err() {
         sleep(POLL_INTERVAL).await;
@@ -189,7 +205,7 @@ impl Plan {
         drop(client.redrive_faults(&self.app_name, &FaultSelection::default(), None).await);
     }
 
-    /// Interrupts runs at random times, until one completes. Returns the number of interruptions that left a part saved.
+    /// Returns the number of files that a run has continued.
     async fn import_files(
         &self,
         client: &Client,
@@ -200,20 +216,10 @@ impl Plan {
         let (mut random, mut continued_count) =
             (StdRng::seed_from_u64(seed ^ group_index as u64), 0);
         for file in &self.files[group_index] {
-            loop {
-                let limit = Duration::from_millis(10 << random.random_range(1..10));
-                let failure_index = random.random_range(file.len()..3 * file.len());
-                let mut source =
-                    FailingFile { inputs: file, next_index: 0, read_count: 0, failure_index };
-                match timeout(limit, client.import_file(app, "history", &mut source)).await {
-                    Ok(Ok(report)) => {
-                        break continued_count +=
-                            u64::from((1..report.record_count).contains(&report.skipped_count));
-                    }
-                    result => tracing::info!(?result, "the import is interrupted"),
-                }
-                sleep(POLL_INTERVAL / 10).await;
-            }
+            // Concurrent runs of one file send overlapping batches, as retries do.
+            let seeds = Vec::from_iter((0..random.random_range(1..=2)).map(|_| random.random()));
+            let runs = seeds.into_iter().map(|seed| import_file(client, app, file, seed));
+            continued_count += u64::from(join_all(runs).await.contains(&true));
             if self.is_fixed_early && random.random_bool(0.5) {
                 self.deploy_module(client, false).await;
             }
