@@ -46,3 +46,24 @@ time, whose hash each workload keeps. Both are refused.
 
 Reserving a file's keys before its first record would also refuse a later file whose keys the earlier one has not reached. It needs a
 set of keys in each checkpoint, and a rollback across shards, and only narrows a window whose outcome is a visible error. It was not built.
+
+## Speed
+
+The target is 1 million records/s. It has not been measured on an idle machine; `scripts/measure-import.py` does that. These figures are
+from single runs on 32 cores with a load average of 35 to 55 from other work: 4 million ledger records of 40,000 uneven keys, in four files at once.
+
+| Run | Records/s | CPU µs for each record: commands | Three log nodes | Agents |
+|---|---|---|---|---|
+| `import` | 250,000 to 400,000 | 3.0 | 14 | 13 |
+| `import`, with each 16 MiB sorted by key | 265,000 | 2.9 | 13 | 13 |
+| `append` of the same files | 316,000 | 2.5 | 14 | 14 |
+
+An import costs the cluster what an append costs, and no function of its own stands out in a profile. `status` showed the guests waiting for CPU time.
+Grouping a window of records by key was expected to save steps and cache misses, and saved 5%. It would also make the order a part of the stored progress, so it was
+not built. In the script's runs on that machine, another application's calls went from a p99 of 15 to 20 ms to one of 108 to 124 ms.
+
+## Checks
+
+Five planted defects were tried on the simulator's `imports` variant: delivering imported messages, ignoring waiting inputs at the cutover, a live redrive, imported
+outputs in a live feed, and saving a repeated batch again. It found the first four. The fifth needed two runs of one file at once, and a check that no valid
+file is refused, because the order of the times hides a repetition as a refusal.

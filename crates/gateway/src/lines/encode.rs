@@ -215,6 +215,8 @@ impl LineEncoder {
 
 #[cfg(test)]
 mod tests {
+    use tailfold_protocol::InputOffset;
+
     use super::*;
 
     #[test]
