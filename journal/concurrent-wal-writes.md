@@ -65,7 +65,7 @@ Neither was changed.
 | Experiment | Result |
 |---|---|
 | The time of a seal on the lane | A median of 0.5 to 0.8 ms at 250,000/s and 1.0 to 1.1 ms at 1,250,000/s, or 0.35 to 0.67 µs for each workload |
-| Prefetching the workloads and their snapshot states, with or without sorting them | At most 10% less, within the noise |
+| Prefetching the workloads and their snapshot states, with or without sorting them | Up to 12% less, within the noise |
 | Encoding in a job | Not built. The lane would have to clone each workload, with several allocations, which is probably no faster than encoding it |
 | Segment writes of 128 instead of 512 KiB, with 1 ms | A p99 of 19 to 30 ms against 24 to 48. The stalls above dominated both, so this shows nothing. Segments already use direct writes |
 
