@@ -79,10 +79,11 @@ pub(super) struct ImportParameters {
 pub(super) async fn import_file(
     caller: Caller,
     Path(AppPath { app: app_name }): Path<AppPath>,
-    Query(parameters): Query<ImportParameters>,
+    query: Result<Query<ImportParameters>, ApiError>,
     request: Request,
 ) -> Result<Json<ImportedFile>, ApiError> {
     let app = caller.authorize_prefix(Action::Administer, &app_name, "").await?;
+    let Query(parameters) = query?;
     let body = caller.read_body(&app_name, request, "the file", MAX_FILE_BYTES).await?;
     // Parsing would delay the other connections of this thread. The task keeps the permits of the caller and the body.
     let import_body = move || {
@@ -122,11 +123,12 @@ pub(super) struct AbandonParameters {
 pub(super) async fn abandon_file(
     caller: Caller,
     Path(AppPath { app }): Path<AppPath>,
-    Query(AbandonParameters { file_id }): Query<AbandonParameters>,
+    query: Result<Query<AbandonParameters>, ApiError>,
     request: Request,
 ) -> Result<StatusCode, ApiError> {
     let app = caller.authorize_prefix(Action::Administer, &app, "").await?;
     caller.refuse_body(request).await?;
+    let Query(AbandonParameters { file_id }) = query?;
     caller.gateway.client.abandon_import_file(app, file_id.parse()?).await?;
     Ok(StatusCode::NO_CONTENT)
 }
