@@ -95,6 +95,7 @@ The figures are those of their time. `bugs/` has one file for each investigated 
 - [Lookups of idempotency keys](key-lookups.md)
 - [Trimming, the archive and repair](retention-and-archive.md)
 - [Legal holds](legal-holds.md)
+- [Deletion](deletion.md)
 - [Deltas](deltas.md)
 - [Restores](restores.md)
 - [Snapshots within the bulk budget](snapshot-uploads.md)

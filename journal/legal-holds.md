@@ -26,4 +26,3 @@ Only the chosen designs were built. The others were rejected on paper.
   its own hold while its application has one.
 - A copy can equal the trimmed segment, whose object is about to be deleted. Held objects have names of their own.
 - An old segment counts as inherited from the source of a restore by its time. A copy has that time and is new, so it has a flag.
-- The administration log is never trimmed. It stores a key's hash, and reads add the key while the cluster still knows it.

@@ -1,4 +1,4 @@
-"""Legal holds."""
+"""Legal holds and deletion."""
 
 import secrets
 
@@ -20,3 +20,16 @@ def test_adds_lists_and_removes_legal_holds(client: Client) -> None:
     assert [hold.key for hold in client.list_legal_holds() if hold.app == app] == ["a/b"]
     with pytest.raises(TailfoldError, match="not_found"):
         client.remove_legal_hold(app, reason="ended")
+
+
+def test_deletes_a_workload_and_then_its_application(client: Client) -> None:
+    app = f"deleted-{secrets.token_hex(4)}"
+    client.deploy(app, COUNTER_MODULE.read_bytes())
+    for key in ["a/b", "c"]:
+        client.call(app, key, b"x")
+    client.delete_workload(app, "a/b")
+    assert client.call(app, "a/b", b"x").rejection == "the workload was deleted"
+    assert client.query(app, "c").offset == 1
+    client.delete_application(app)
+    with pytest.raises(TailfoldError, match="workload_deleted"):
+        client.query(app, "c")

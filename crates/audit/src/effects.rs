@@ -52,6 +52,8 @@ pub enum CauseReport {
         #[serde(serialize_with = "serialize_time")]
         due_by: Timestamp,
     },
+    /// The braces make it an object in JSON, like the others.
+    Deletion {},
 }
 
 impl CauseReport {
@@ -65,6 +67,7 @@ impl CauseReport {
                 Self::Message { app: app.into(), key: key.into(), sent_by }
             }
             InputCause::RedriveTimers { faulted_at, .. } => Self::RedriveTimers { faulted_at },
+            InputCause::Deletion => Self::Deletion {},
             InputCause::DismissTimers { end } => Self::DismissTimers { end },
             InputCause::AdvanceTime { due_by } => Self::AdvanceTime { due_by },
             InputCause::RestoreTimer { timer_id, faulted_at, .. } => {
@@ -86,6 +89,7 @@ impl fmt::Display for CauseReport {
             Self::RedriveTimers { faulted_at } => {
                 write!(formatter, "a redrive of the timers that faulted at input {faulted_at}")
             }
+            Self::Deletion {} => formatter.write_str("the deletion of the workload"),
             Self::DismissTimers { end } => {
                 write!(formatter, "a dismissal of the timers that faulted before input {end}")
             }

@@ -7,6 +7,7 @@ use futures_util::{StreamExt, TryStreamExt, stream};
 use tailfold_client::Client;
 use tailfold_protocol::{
     AppId, DeploymentId, Error, InputOffset, Timestamp,
+    deletion::Deletion,
     delta::DeltaBatch,
     deployment::{Boundary, Deployment},
     limits::MAX_CHUNK_BYTES,
@@ -45,6 +46,7 @@ pub struct WorkloadHistory {
     pub committed: Position,
     pub boundaries: Vec<Boundary>,
     pub skips: Vec<Skip>,
+    pub deletion: Option<Deletion>,
     pub initial_deployment: DeploymentId,
     deployments: Vec<Deployment>,
     /// `false` saves the search for a snapshot.
@@ -101,6 +103,7 @@ impl WorkloadHistory {
             initial_deployment,
             boundaries,
             skips,
+            deletion,
             delta_offset,
             ..
         } = info;
@@ -155,6 +158,7 @@ impl WorkloadHistory {
             initial_deployment,
             deployments,
             may_have_snapshots: true,
+            deletion,
             delta_offset,
         })
     }
@@ -176,6 +180,7 @@ impl WorkloadHistory {
             committed: info.position,
             boundaries: info.boundaries.clone(),
             skips: info.skips.clone(),
+            deletion: info.deletion,
             initial_deployment: info.initial_deployment,
             deployments,
             may_have_snapshots: info.snapshot_offset.0 > 0,

@@ -56,6 +56,11 @@ impl WorkloadHistory {
         time: Option<Timestamp>,
         query_argument: &[u8],
     ) -> Result<StateReport, AuditError> {
+        if let Some(deletion) = self.deletion.filter(|deletion| {
+            self.range.start > deletion.offset || time >= Some(deletion.deleted_at)
+        }) {
+            return Err(deletion.build_error().into());
+        }
         let count_due = move |replay: &Replay| replay.count_due_timers(time);
         let argument = query_argument.to_vec();
         let build_report = move |mut replay: Replay| {

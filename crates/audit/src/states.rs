@@ -137,7 +137,9 @@ impl ScanParameters {
         let key = workload.info.key.clone();
         match self.replay_workload(workload).await {
             Ok(Some(report)) => Ok(ScannedState::Found(KeyedState::new(key, report, &self))),
-            Ok(None) => Ok(ScannedState::NoInput),
+            Ok(None) | Err(AuditError::Cluster(Error::WorkloadDeleted { .. })) => {
+                Ok(ScannedState::NoInput)
+            }
             Err(AuditError::Cluster(error)) if !matches!(error, Error::WorkloadPaused { .. }) => {
                 Err(error.into())
             }

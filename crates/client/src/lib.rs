@@ -40,6 +40,7 @@ mod client;
 mod config;
 pub mod core;
 mod cursor;
+mod deletion;
 mod driver;
 mod error;
 mod faults;

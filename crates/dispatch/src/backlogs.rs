@@ -40,7 +40,7 @@ struct HotWorkload {
 #[derive(Clone, Copy, Default)]
 pub struct Backlog {
     /// The inputs that take credit: neither messages, nor those of held workloads.
-    input_count: u64,
+    pub input_count: u64,
     /// The inputs that are known to be messages.
     pub message_count: u64,
     /// These two count up to `MAX_BACKLOG_PER_WORKLOAD` for each workload.

@@ -20,7 +20,7 @@ export function listTransactions({ timers = [], omitted_timer_count, ...input })
 
 /** Returns `[kind, label, text, source]` for each fact about a transaction. The page and the CSV file share them. */
 export function listFacts(input, timezone, formatChange = (before, after) => `${before} → ${after}`) {
-  const { timer, message, redrive, redrive_timers, dismiss_timers, restore_timer, advance_time } = { ...input.cause, ...input.origin };
+  const { timer, message, redrive, redrive_timers, dismiss_timers, restore_timer, deletion, advance_time } = { ...input.cause, ...input.origin };
   const formatValue = (value) => (value === undefined ? "absent" : formatJson(value));
   const describeEffect = ({ send, set_timer, cancel_timer }) =>
     send ? ["Message", `to ${send.app}/${send.key}${send.received_as == null ? "" : ` as input ${send.received_as}`} ${formatPayload(send)[0]}`.trim(), formatPayload(send)[1]]
@@ -37,6 +37,7 @@ export function listFacts(input, timezone, formatChange = (before, after) => `${
     restore_timer && ["Cause", "", `Restoration of timer ${formatJson(restore_timer.timer_id)}, which failed at input ${restore_timer.faulted_at}`],
     advance_time && ["Cause", "", `The timers that were due by ${formatTime(advance_time.due_by, timezone)}`],
     input.imported_at && ["Cause", "imported", `Imported at ${formatTime(input.imported_at, timezone)}. Its outputs were withheld from subscribers, and its messages were not delivered`],
+    deletion && ["Cause", "", "Deletion of the workload"],
     input.restored_time && ["Cause", "restore", `Precedes the timers that became due after the restored time, ${formatTime(input.restored_time, timezone)}`],
     message && ["Cause", "", `Message from input ${message.sent_by} of ${message.app}/${message.key}`, message],
     redrive && ["Cause", "", `Redrive of input ${redrive.original_offset}`],

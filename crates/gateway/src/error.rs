@@ -155,6 +155,7 @@ impl From<Error> for ApiError {
             Error::PermissionDenied(_) => (StatusCode::FORBIDDEN, "permission_denied"),
             Error::UnknownApplication(_) => (StatusCode::NOT_FOUND, "unknown_application"),
             Error::NotFound(_) => (StatusCode::NOT_FOUND, "not_found"),
+            Error::WorkloadDeleted { .. } => (StatusCode::GONE, "workload_deleted"),
             Error::Trimmed { .. } | Error::BeforeHorizon { .. } => {
                 (StatusCode::GONE, "before_horizon")
             }

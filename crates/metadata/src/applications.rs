@@ -64,6 +64,12 @@ impl Applications {
         &newer[..due_count.min(MAX_DIRECTIVES_PER_RESPONSE)]
     }
 
+    pub(crate) fn replace_directive_key(&mut self, app: AppId, key: &str, replacement: &str) {
+        let issued = self.directives.get_mut(app.0 as usize).into_iter().flatten();
+        let keys = issued.filter_map(|issued| issued.directive.key.as_mut());
+        keys.filter(|stored| *stored == key).for_each(|stored| replacement.clone_into(stored));
+    }
+
     /// Makes `map`, which can know changes that a rewind lost, name only what the group has.
     pub fn reconcile_map(&mut self, map: &mut ClusterMap) {
         self.deployments.resize_with(map.applications.len(), Vec::new);

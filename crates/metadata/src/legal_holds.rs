@@ -6,7 +6,7 @@ use tailfold_protocol::{
     legal_hold::{LegalHold, LegalHolds},
 };
 
-use crate::key_names::{KeyNames, describe_hashed_workloads};
+use crate::applications::describe_workloads;
 
 const MAX_REASON_BYTES: usize = 1024;
 /// Every change of the map sends all holds to each log node and gateway.
@@ -38,10 +38,11 @@ impl HoldChange<'_> {
         Error::check_size("the reason", self.reason.len(), MAX_REASON_BYTES)
     }
 
-    pub fn add_hold(&self, map: &mut ClusterMap, names: &mut KeyNames) -> Result<String, Error> {
+    pub fn add_hold(&self, map: &mut ClusterMap) -> Result<String, Error> {
         let Self { key, reason, time, .. } = *self;
         self.check_reason()?;
-        let (app, workloads) = describe_hashed_workloads(map, self.app, key)?;
+        let (app, workloads) =
+            (map.find_application(self.app)?, describe_workloads(self.app, key)?);
         let holds = &mut map.legal_holds.holds;
         let has_scope = |hold: &LegalHold| hold.app == app && hold.key.as_deref() == key;
         if holds.iter().any(|hold| has_scope(hold) && hold.reason == reason) {
@@ -58,15 +59,15 @@ impl HoldChange<'_> {
             )));
         }
         record_change(&mut map.legal_holds, time);
-        names.add_key(time, app, key);
         Ok(format!("added a legal hold on {workloads}: {reason:?}"))
     }
 
     /// The group remembers the errors of its recent changes, so these name no key.
-    pub fn remove_hold(&self, map: &mut ClusterMap, names: &mut KeyNames) -> Result<String, Error> {
+    pub fn remove_hold(&self, map: &mut ClusterMap) -> Result<String, Error> {
         let Self { key, reason, time, .. } = *self;
         self.check_reason()?;
-        let (app, workloads) = describe_hashed_workloads(map, self.app, key)?;
+        let (app, workloads) =
+            (map.find_application(self.app)?, describe_workloads(self.app, key)?);
         let holds = &mut map.legal_holds.holds;
         let has_scope = |hold: &LegalHold| hold.app == app && hold.key.as_deref() == key;
         let is_selected =
@@ -83,7 +84,6 @@ impl HoldChange<'_> {
         };
         let removed = holds.remove(index);
         record_change(&mut map.legal_holds, time);
-        names.add_key(time, app, key);
         Ok(format!("removed the legal hold on {workloads} for {:?}: {reason:?}", removed.reason))
     }
 }
@@ -97,12 +97,7 @@ pub(crate) fn confirm_holds(holds: &mut LegalHolds, time: Timestamp) -> String {
 
 #[cfg(test)]
 mod tests {
-    use std::time::Duration;
-
-    use tailfold_protocol::{
-        cluster::{Application, Retention},
-        metadata::AdminLogRecord,
-    };
+    use tailfold_protocol::cluster::{Application, Retention};
 
     use super::*;
 
@@ -118,39 +113,17 @@ mod tests {
 
     #[test]
     fn a_repeated_removal_does_not_remove_the_hold_of_another_case() {
-        let (map, names) = (&mut create_map(), &mut KeyNames::default());
+        let map = &mut create_map();
         for reason in ["case 1", "case 2", "case 1"] {
-            build_change(reason).add_hold(map, names).unwrap();
+            build_change(reason).add_hold(map).unwrap();
         }
         assert_eq!(map.legal_holds.holds.len(), 2);
-        build_change("case 1").remove_hold(map, names).unwrap();
-        let repeated = build_change("case 1").remove_hold(map, names);
+        build_change("case 1").remove_hold(map).unwrap();
+        let repeated = build_change("case 1").remove_hold(map);
         assert!(matches!(repeated, Err(Error::InvalidRequest(_))), "{repeated:?}");
-        build_change("case 2").remove_hold(map, names).unwrap();
-        build_change("case 3").add_hold(map, names).unwrap();
-        build_change("settled").remove_hold(map, names).unwrap();
-        assert!(matches!(build_change("settled").remove_hold(map, names), Err(Error::NotFound(_))));
-    }
-
-    #[test]
-    fn the_log_shows_a_key_during_its_hold_and_for_one_horizon() {
-        let (map, names) = (&mut create_map(), &mut KeyNames::default());
-        let description = build_change("case").add_hold(map, names).unwrap();
-        assert!(!description.contains("merchant"));
-        let shows_key = |map: &ClusterMap, names: &KeyNames| {
-            let (offset, timestamp, actor) = Default::default();
-            let description = description.clone();
-            let mut records = [AdminLogRecord { offset, timestamp, actor, description }];
-            names.insert_keys(map, &mut records);
-            records[0].description.contains("workload \"merchant\" #")
-        };
-        let expiry = Timestamp(1).saturating_add(map.retention.audit_horizon);
-        names.remove_expired_keys(map, expiry);
-        assert!(shows_key(map, names));
-        build_change("case").remove_hold(map, names).unwrap();
-        names.remove_expired_keys(map, expiry.saturating_sub(Duration::from_secs(1)));
-        assert!(shows_key(map, names));
-        names.remove_expired_keys(map, expiry);
-        assert!(!shows_key(map, names));
+        build_change("case 2").remove_hold(map).unwrap();
+        build_change("case 3").add_hold(map).unwrap();
+        build_change("settled").remove_hold(map).unwrap();
+        assert!(matches!(build_change("settled").remove_hold(map), Err(Error::NotFound(_))));
     }
 }

@@ -368,7 +368,9 @@ impl Metadata {
                     Ok(AdminLogRecord { offset: offset.0, timestamp, actor, description })
                 });
                 let mut records = records.collect::<Result<Vec<_>, Error>>()?;
-                metadata.key_names.insert_keys(&metadata.map, &mut records);
+                records
+                    .iter_mut()
+                    .for_each(|record| metadata.key_names.show_key(&mut record.description));
                 Ok(MetadataResponse::AdminLog(records))
             }
             MetadataRequest::GetChangeResult { change_id } => {
@@ -451,6 +453,8 @@ fn authorize_request(
                 | Change::Rollback { app, .. }
                 | Change::IssueDirective { app, .. }
                 | Change::AddLegalHold { app, .. }
+                | Change::RecordDeletion { app, .. }
+                | Change::DeleteApplication { app }
                 | Change::RemoveLegalHold { app, .. }
                 | Change::CompleteRedrive { app, .. }
                 | Change::RecordRedrive { app, .. } => {

@@ -140,8 +140,8 @@ impl ReplicatedState {
     fn advance_time(&mut self, time: Timestamp, store: &mut GroupStore) {
         self.time = time.max(Timestamp(self.time.0 + i64::from(self.has_unique_times())));
         self.origin.record_entry(self.time);
-        if let Some(MetadataState { map, key_names, .. }) = &mut self.metadata {
-            key_names.remove_expired_keys(map, self.time);
+        if let Some(MetadataState { map, key_names, applications, .. }) = &mut self.metadata {
+            key_names.remove_expired_keys(map, applications, self.time);
         }
         // The horizon stays at the start of time, so that nothing is trimmed.
         store.set_times(self.time, Timestamp(0), Timestamp(0));

@@ -7,6 +7,7 @@ use tailfold_protocol::{
     Error, GroupId, NodeId, Role, Timestamp,
     cluster::{ClusterMap, GroupPlacement, NodeInfo, Retention},
     deployment::Deployment,
+    legal_hold::KeyHash,
     limits::MAX_NAME_BYTES,
     metadata::Change,
     restore_pause::RestorePhase,
@@ -15,7 +16,7 @@ use tailfold_protocol::{
 };
 
 use crate::{
-    applications::{Applications, describe_redrive},
+    applications::{Applications, describe_redrive, describe_workloads},
     key_names::KeyNames,
     legal_holds::{HoldChange, confirm_holds},
     recovery::record_shard_recovery,
@@ -55,10 +56,16 @@ impl MetadataState {
         change: &Change,
         time: Timestamp,
     ) -> Result<Option<String>, Error> {
+        let description = self.change_state(change, time)?;
+        Ok(description.map(|text| self.key_names.hide_key(&self.map, (change, time), text)))
+    }
+
+    fn change_state(&mut self, change: &Change, time: Timestamp) -> Result<Option<String>, Error> {
         let mut map = ClusterMap::clone(&self.map);
         let description = match change {
             Change::Deploy { app, module, source_hash, limits, options } => {
                 check_name("application", app)?;
+                refuse_deleted_application(&map, app)?;
                 options.list_receivers().try_for_each(|name| check_name("application", name))?;
                 let deployment = Deployment {
                     module_hash: tailfold_protocol::blob::resolve_digest(module),
@@ -139,12 +146,22 @@ impl MetadataState {
                 "ended the pause of the restored cluster".into()
             }
             Change::AddLegalHold { app, key, reason } => {
-                HoldChange { app, key: key.as_deref(), reason, time }
-                    .add_hold(&mut map, &mut self.key_names)?
+                HoldChange { app, key: key.as_deref(), reason, time }.add_hold(&mut map)?
             }
             Change::RemoveLegalHold { app, key, reason } => {
-                HoldChange { app, key: key.as_deref(), reason, time }
-                    .remove_hold(&mut map, &mut self.key_names)?
+                HoldChange { app, key: key.as_deref(), reason, time }.remove_hold(&mut map)?
+            }
+            Change::RecordDeletion { app, key } => {
+                let hash = KeyHash::from_key(map.find_application(app)?, key);
+                let workload = describe_workloads(app, Some(key))?;
+                return Ok(Some(format!(
+                    "started deleting {workload}, whose key has the hash {hash}"
+                )));
+            }
+            Change::DeleteApplication { app } => {
+                let index = map.find_application(app)?.0 as usize;
+                map.applications[index].deleted_at.get_or_insert(time);
+                format!("deleted the application {app}")
             }
             Change::ConfirmLegalHolds => confirm_holds(&mut map.legal_holds, time),
             Change::RevokeToken { name } => revoke_token(&mut map, name)?,
@@ -184,6 +201,18 @@ impl MetadataState {
             }
         }
         self.map = Arc::new(map);
+    }
+}
+
+/// A rollback stays possible, because it can end the pause of a workload that has earlier inputs.
+fn refuse_deleted_application(map: &ClusterMap, name: &str) -> Result<(), Error> {
+    let app = map.find_application(name).ok();
+    match app.and_then(|app| map.applications[app.0 as usize].deleted_at) {
+        Some(time) => Err(Error::InvalidRequest(format!(
+            "the application {name} was deleted at {time}, and its name stays in use so that no \
+             late input starts a new workload; deploy under another name"
+        ))),
+        None => Ok(()),
     }
 }
 

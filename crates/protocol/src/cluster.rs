@@ -161,6 +161,9 @@ pub struct Application {
     /// The latest [`crate::table::TableSet`], or 0.
     #[serde(default, with = "crate::version::since_v5")]
     pub table_set_id: crate::table::TableSetId,
+    /// A deleted application keeps its name and its id.
+    #[serde(default, with = "crate::version::since_v5")]
+    pub deleted_at: Option<Timestamp>,
 }
 
 /// Returns the one of `shard_count` shards whose hash range contains the workload.

@@ -73,6 +73,8 @@ pub enum InputCause<'a> {
     },
     /// Fires the timers that are due by `due_by`, and no later one. It separates imported timers from live ones.
     AdvanceTime { due_by: Timestamp },
+    /// An operator has deleted the workload. The input only carries [`InputMarks::is_deleted`].
+    Deletion,
 }
 
 impl InputCause<'_> {
@@ -97,6 +99,8 @@ pub struct InputMarks {
     pub table_version: Option<u64>,
     /// The number of the token that appended the input.
     pub token_number: Option<u32>,
+    /// The workload is deleted. The fold discards its state and its timers, and rejects the input.
+    pub is_deleted: bool,
 }
 
 // No variant of `InputCause` has one of these indexes.
@@ -104,6 +108,7 @@ const RESTORED_TIME_TAG: u8 = 0x7f;
 const IMPORTED_AT_TAG: u8 = 0x7e;
 const TABLE_VERSION_TAG: u8 = 0x7d;
 const TOKEN_NUMBER_TAG: u8 = 0x7c;
+const DELETED_TAG: u8 = 0x7b;
 
 impl InputMarks {
     #[inline]
@@ -112,6 +117,7 @@ impl InputMarks {
         encode_mark(IMPORTED_AT_TAG, self.imported_at, buffer);
         encode_mark(TABLE_VERSION_TAG, self.table_version, buffer);
         encode_mark(TOKEN_NUMBER_TAG, self.token_number, buffer);
+        encode_mark(DELETED_TAG, self.is_deleted.then_some(()), buffer);
     }
 
     /// Advances `bytes` past the marks at its start.
@@ -122,6 +128,7 @@ impl InputMarks {
             imported_at: decode_mark(IMPORTED_AT_TAG, bytes),
             table_version: decode_mark(TABLE_VERSION_TAG, bytes),
             token_number: decode_mark(TOKEN_NUMBER_TAG, bytes),
+            is_deleted: decode_mark::<()>(DELETED_TAG, bytes).is_some(),
         }
     }
 }
@@ -211,12 +218,13 @@ mod tests {
     fn every_combination_of_marks_decodes_beside_its_cause() {
         let dismissal = InputCause::DismissTimers { end: InputOffset(7) };
         let (encoded, mut buffer) = (encode_value(&dismissal), Vec::new());
-        for bits in 0..16 {
+        for bits in 0..32 {
             let marks = InputMarks {
                 restored_time: (bits & 1 != 0).then_some(Timestamp(5)),
                 imported_at: (bits & 2 != 0).then_some(Timestamp(-6)),
                 table_version: (bits & 4 != 0).then_some(0x7c),
                 token_number: (bits & 8 != 0).then_some(u32::MAX),
+                is_deleted: bits & 16 != 0,
             };
             let marked = EncodedCause(&encoded).with_marks(&marks, &mut buffer);
             assert_eq!((marked.get_marks(), marked.decode().unwrap()), (marks, Some(dismissal)));

@@ -94,6 +94,11 @@ pub enum Error {
          resent input its idempotency key, and send new ones after `tailfold resume --all`"
     )]
     ClusterPaused,
+    #[error(
+        "the workload was deleted at {deleted_at}; its last state is at offset {offset}, for as long \
+         as the audit horizon or a legal hold keeps that"
+    )]
+    WorkloadDeleted { offset: InputOffset, deleted_at: Timestamp },
 }
 
 impl Serialize for Error {
@@ -125,7 +130,7 @@ impl Error {
             Self::VersionNotActive { required, .. } if *required > version => {
                 Some(Self::InvalidRequest(self.to_string()))
             }
-            Self::ClusterPaused if version < FormatVersion::V5 => {
+            Self::ClusterPaused | Self::WorkloadDeleted { .. } if version < FormatVersion::V5 => {
                 Some(Self::InvalidRequest(self.to_string()))
             }
             Self::NotLeader { .. }
@@ -154,6 +159,7 @@ impl Error {
             | Self::ProducerRewound
             | Self::ArchiveUnavailable(_)
             | Self::ClusterPaused
+            | Self::WorkloadDeleted { .. }
             | Self::WorkloadPaused { .. } => None,
         }
     }
@@ -161,7 +167,7 @@ impl Error {
     /// Returns what version 1 stores, as the result of a change, instead of a variant that it lacks.
     fn find_v1_substitute(&self) -> Option<Self> {
         match self {
-            Self::WorkloadPaused { .. } | Self::ClusterPaused => {
+            Self::WorkloadPaused { .. } | Self::WorkloadDeleted { .. } | Self::ClusterPaused => {
                 Some(Self::InvalidRequest(self.to_string()))
             }
             Self::QuotaExceeded(_) => Some(Self::InvalidRequest(self.to_string())),

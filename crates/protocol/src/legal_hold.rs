@@ -1,6 +1,6 @@
 //! Legal holds, which keep history past the audit horizon. journal/legal-holds.md has the design.
 
-use std::{collections::BTreeMap, fmt};
+use std::{collections::BTreeMap, fmt, str::FromStr};
 
 use serde::{Deserialize, Serialize};
 
@@ -50,14 +50,19 @@ pub struct HoldStarts {
 pub struct ApplicationHolds {
     /// For the workloads that `keys` lacks.
     pub start: Option<HistoryStart>,
-    pub keys: BTreeMap<String, HistoryStart>,
+    pub keys: BTreeMap<KeyHash, HistoryStart>,
 }
 
 impl HoldStarts {
-    /// Without `key`, returns the start of the hold on all of `app`.
-    pub fn find_start(&self, app: AppId, key: Option<&str>) -> Option<HistoryStart> {
+    /// `hash_key` is called only if `app` has holds on single workloads.
+    pub fn find_start(
+        &self,
+        app: AppId,
+        hash_key: impl FnOnce() -> KeyHash,
+    ) -> Option<HistoryStart> {
         let holds = self.applications.get(&app)?;
-        key.and_then(|key| holds.keys.get(key).copied()).or(holds.start)
+        let own = (!holds.keys.is_empty()).then(|| holds.keys.get(&hash_key())).flatten();
+        own.copied().or(holds.start)
     }
 }
 
@@ -72,6 +77,15 @@ impl KeyHash {
     pub fn from_key(app: AppId, key: &str) -> Self {
         let Digest(hash) = Digest::from_content(&[&app.0.to_le_bytes(), key.as_bytes()].concat());
         Self(*hash.first_chunk().expect("a digest has 32 bytes"))
+    }
+}
+
+impl FromStr for KeyHash {
+    type Err = ();
+
+    fn from_str(text: &str) -> Result<Self, ()> {
+        let number = u128::from_str_radix(text.strip_prefix('#').ok_or(())?, 16).map_err(drop)?;
+        Ok(Self(number.to_be_bytes()))
     }
 }
 

@@ -9,6 +9,7 @@ pub mod bulk;
 pub mod cluster;
 pub mod codec;
 pub mod delay;
+pub mod deletion;
 pub mod delta;
 pub mod deployment;
 pub mod effect;

@@ -251,6 +251,14 @@ pub enum Change {
         app: AppId,
         floor: crate::table::TableSetId,
     },
+    /// Only writes to the administration log, before a client deletes a workload in its shard.
+    RecordDeletion {
+        app: String,
+        key: String,
+    },
+    DeleteApplication {
+        app: String,
+    },
 }
 
 /// An application's last directive in a shard, which a rewind of the metadata group has lost.
@@ -282,6 +290,18 @@ impl Change {
     /// Returns the application of a change that has an [`ExpectedState`], if `map` has it.
     pub fn find_application(&self, map: &ClusterMap) -> Option<AppId> {
         map.find_application(self.get_app_name()?).ok()
+    }
+
+    /// Returns the application and the key of a change that concerns one workload.
+    pub fn find_workload(&self) -> Option<(&str, &str)> {
+        match self {
+            Self::IssueDirective { app, directive: Directive { key, .. } }
+            | Self::RecordRedrive { app, key, .. }
+            | Self::AddLegalHold { app, key, .. }
+            | Self::RemoveLegalHold { app, key, .. } => Some((app, key.as_deref()?)),
+            Self::RecordDeletion { app, key } => Some((app, key)),
+            _ => None,
+        }
     }
 
     fn get_app_name(&self) -> Option<&str> {

@@ -224,6 +224,9 @@ pub struct ApplicationStatus {
     /// The [`crate::legal_hold::LegalHolds::changed_at`] that has taken effect.
     #[serde(default, with = "crate::version::optional_since_v5")]
     pub holds_changed_at: Option<Timestamp>,
+    /// Present once the shard rejects every new input of the application.
+    #[serde(default, with = "crate::version::optional_since_v5")]
+    pub deleted_at: Option<Timestamp>,
 }
 
 /// Omits the kinds that the encoding's version lacks, so that an older client still gets a status.

@@ -147,6 +147,11 @@ pub enum ShardRequest {
         app: AppId,
         query: crate::table::TableQuery,
     },
+    /// Returns `Workload`, without a deletion if the workload is paused or has open faults.
+    DeleteWorkload {
+        app: AppId,
+        key: String,
+    },
 }
 
 /// A batch of inputs. A retry repeats `producer`, `sequence` and `records` exactly and returns the
@@ -362,6 +367,8 @@ pub struct WorkloadInfo {
     /// The time from which a legal hold keeps the history.
     #[serde(default, with = "crate::version::optional_since_v5")]
     pub held_from: Option<Timestamp>,
+    #[serde(default, with = "crate::version::optional_since_v5")]
+    pub deletion: Option<crate::deletion::Deletion>,
 }
 
 impl WorkloadInfo {

@@ -15,6 +15,7 @@ use bytes::Bytes;
 use tailfold_module::format::Entry;
 use tailfold_protocol::{
     Digest, Timestamp,
+    deletion::DELETION_REASON,
     deployment::{Boundary, MigrationVerdict},
     pause::Skip,
     records::InputRecord,
@@ -72,6 +73,8 @@ pub struct Workload {
     timers: PendingTimers,
     /// Those of the last transaction.
     effects: Vec<u8>,
+    /// Whether this instance has replaced that of a deleted workload. No result depends on it.
+    is_discarded: bool,
 }
 
 impl Workload {
@@ -127,6 +130,7 @@ impl Workload {
             tables: WorkloadTables::default(),
             timers: PendingTimers::default(),
             effects: Vec::new(),
+            is_discarded: false,
         }
     }
 
@@ -220,6 +224,23 @@ impl Workload {
     /// Like [`Self::migrate_to`] for a boundary that has committed, which needs no check for a loss.
     pub fn replay_migration(&mut self, target: &Program) -> Result<MigrationVerdict, RuntimeError> {
         self.pass_boundary(target, LossCheck::Skip)
+    }
+
+    /// Replaces the memory with the initial one and drops the timers, so that no later snapshot has
+    /// anything of a deleted workload. A capture in progress is completed first.
+    #[cold]
+    fn discard_state(&mut self) -> Result<(), RuntimeError> {
+        if self.is_discarded {
+            return Ok(());
+        }
+        if let Some(capture) = &mut self.capture {
+            capture.scan_pages(&self.instance, usize::MAX);
+        }
+        self.stop_tracking();
+        self.instance = self.get_program().create_instance()?;
+        self.unchanged_bytes = self.get_program().get_initial_memory_bytes();
+        (self.timers, self.is_discarded) = (PendingTimers::default(), true);
+        Ok(())
     }
 
     fn pass_boundary(
@@ -323,6 +344,9 @@ impl Workload {
         gas_allowance: u64,
         output_allowance_bytes: usize,
     ) -> Result<Option<Vec<u8>>, QueryError> {
+        if self.is_discarded {
+            return Err(QueryError::Failed { reason: DELETION_REASON.into() });
+        }
         if !self.get_program().get_module().has_entry(Entry::Query) {
             return Err(QueryError::NotExported);
         }

@@ -120,6 +120,17 @@ pub fn check_request(
             check_import_request(state, import, |key| check_shard(context, import.app, key))?;
             check_disks(context)
         }
+        ShardRequest::DeleteWorkload { app, key } => {
+            authorize_application(map, session, Action::Administer, *app)?;
+            state.active_version.require(FormatVersion::V5, "a deletion")?;
+            Error::check_size("the key", key.len(), tailfold_protocol::limits::MAX_KEY_BYTES)?;
+            check_shard(context, *app, key)?;
+            if state.is_import_open(*app) {
+                let reason = "a workload cannot be deleted during an import; finish that, or delete the whole application";
+                return Err(Error::InvalidRequest(reason.into()));
+            }
+            check_disks(context)
+        }
         ShardRequest::GetRedriveCounts { app, .. } => {
             authorize_application(map, session, Action::Administer, *app)
         }

@@ -66,6 +66,11 @@ pub fn select_answer(
             };
             return select_workload_answer(describer, store, workload, index, query);
         }
+        ShardRequest::DeleteWorkload { app, key } => {
+            let workload = WorkloadRef::Key { app: *app, key: key.clone() };
+            let (index, query) = (state.find_workload(*app, key), WorkloadQuery::Describe);
+            return select_workload_answer(describer, store, &workload, index, &query);
+        }
         ShardRequest::FindKeys(queries) => return Ok(Answer::FindKeys(queries.clone())),
         ShardRequest::ListDeployments { app, after } => {
             let start = after.unwrap_or_default().0 as usize;
@@ -210,7 +215,11 @@ fn select_workload_answer(
         .map_or(OutputOffset(0), |workload| workload.position.output_tail);
     let (store_query, empty_response) = match *query {
         WorkloadQuery::Describe => {
-            let info = index.and_then(|index| describer.describe_workload(index));
+            let mut info = index.and_then(|index| describer.describe_workload(index));
+            // The shard can have erased the key.
+            if let (Some(info), WorkloadRef::Key { key, .. }) = (&mut info, workload) {
+                info.key.clone_from(key);
+            }
             (None, Ok(ShardResponse::Workload(info.map(Box::new))))
         }
         WorkloadQuery::Outputs { from, wait, .. } if from >= output_tail && !wait.is_zero() => {
@@ -227,7 +236,10 @@ fn select_workload_answer(
         WorkloadQuery::LiveState { ref argument } => {
             Error::check_size("the argument", argument.len(), MAX_ARGUMENT_BYTES)?;
             if let Some(index) = index {
-                return Ok(Answer::LiveQuery(index, argument.clone()));
+                return match state.find_deletion(&state.workloads[index]) {
+                    Some(deletion) => Err(deletion.build_error()),
+                    None => Ok(Answer::LiveQuery(index, argument.clone())),
+                };
             }
             (
                 None,

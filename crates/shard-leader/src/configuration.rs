@@ -14,7 +14,7 @@ use tailfold_protocol::{
     blob::{decode_reference, encode_reference},
     cluster::{ApplicationList, ClusterMap},
     deployment::Deployment,
-    legal_hold::LegalHolds,
+    legal_hold::{KeyHash, LegalHolds},
     message::{Message, Request, Response},
     metadata::{MetadataRequest, MetadataResponse},
     release::Releases,
@@ -125,7 +125,8 @@ impl ConfigurationSync {
             let local = holds.iter().filter(|hold| {
                 hold.key.as_ref().is_none_or(|key| map.locate_shard(hold.app, key) == context.group)
             });
-            let scopes = local.map(|hold| (hold.app, hold.key.clone())).collect();
+            let hash_key = |app, key: &Option<String>| Some(KeyHash::from_key(app, key.as_ref()?));
+            let scopes = local.map(|hold| (hold.app, hash_key(hold.app, &hold.key))).collect();
             let update = HoldUpdate { changed_at, scopes, needs_confirmation };
             proposals.push_command(Command::SetLegalHolds(update));
         }

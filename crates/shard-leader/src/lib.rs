@@ -11,6 +11,7 @@ mod batch_waits;
 mod branch_start;
 mod calls;
 mod configuration;
+mod deletions;
 mod gateway_heartbeats;
 mod import_admission;
 mod key_queries;

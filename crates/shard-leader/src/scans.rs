@@ -177,6 +177,7 @@ impl Listings {
             if workload.app == selection.app
                 && !workload.is_table_log()
                 && has_prefix(&workload.key, &selection.key_prefix)
+                && !workload.is_erased()
             {
                 key_bytes += workload.key.len();
                 if selection.search.matches_key(&workload.key)

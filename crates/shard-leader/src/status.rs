@@ -59,6 +59,7 @@ impl Describer<'_, '_> {
             wait: self.find_input_wait(index),
             cost: self.describe_cost(index, workload.app),
             pause: self.state.find_pause(index),
+            deletion: self.state.find_deletion(workload),
             held_from: (self.state.find_hold_start(workload.app, &workload.key))
                 .map(|start| start.time),
             skips: workload.list_skips().to_vec(),
@@ -70,7 +71,8 @@ impl Describer<'_, '_> {
                 .get_releases(workload.app)
                 .select_target(&workload.key)
                 .id
-                > workload.position.deployment,
+                > workload.position.deployment
+                && self.state.find_deletion(workload).is_none(),
             owner,
             standby,
             log_leader: self.context.node,

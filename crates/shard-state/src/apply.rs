@@ -209,6 +209,13 @@ impl ShardState {
                     let result = self.apply_import(&request, store, observer);
                     observer.handle_result(CommandResult::Imported(result));
                 }
+                Command::DeleteWorkload { app, key } => {
+                    self.delete_workload((app, &key), store, observer)
+                }
+                Command::DeleteApplication { app, .. } => {
+                    self.delete_application(app, store, observer)
+                }
+                Command::EraseKeys(indexes) => self.erase_keys(&indexes, store),
                 Command::SetLegalHolds(update) => self.apply_hold_update(update, store),
                 Command::InstallTables { app, update } => self.install_tables(app, *update, store),
                 Command::BoundTables { app, oldest_id } => self.bound_tables(app, oldest_id),
@@ -460,7 +467,14 @@ impl ShardState {
         observer: &mut impl ApplyObserver,
     ) -> InputOffset {
         self.admit_input(index, observer);
-        let mut marked_cause = Vec::new();
+        let (mut deleted_cause, mut marked_cause) = (Vec::new(), Vec::new());
+        let cause = match self.adopt_deletion(index) {
+            true => cause.with_marks(
+                &InputMarks { is_deleted: true, ..cause.get_marks() },
+                &mut deleted_cause,
+            ),
+            false => cause,
+        };
         let cause = self.mark_input(self.workloads[index].app, cause, &mut marked_cause);
         let workload = self.workloads.get_mut(index).expect("the caller found or created it");
         if let Some(tables) = self.tables.get(&workload.app) {
@@ -619,6 +633,10 @@ impl ShardState {
     ) {
         let Some(workload) = self.workloads.get_mut(index) else { return };
         match part {
+            // No snapshot can follow, so trims would keep this late chunk of the deleted state.
+            SnapshotPart::Chunk(chunk) if workload.has_final_snapshot() => {
+                observer.handle_chunk(agent, workload, chunk.len());
+            }
             SnapshotPart::Chunk(chunk) => {
                 store.append_chunk(
                     index,

@@ -75,7 +75,9 @@ impl WorkloadTable {
         }
         Ok(WorkloadRetention {
             open_faults: workload.get_faults().list_open().to_vec(),
-            held_from: holds.find_start(workload.app, Some(&workload.key)).map(|start| start.time),
+            held_from: holds
+                .find_start(workload.app, || workload.compute_key_hash())
+                .map(|start| start.time),
         })
     }
 

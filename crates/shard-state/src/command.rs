@@ -195,6 +195,18 @@ pub enum Command {
         app: AppId,
         floor: tailfold_protocol::table::TableSetId,
     },
+    /// Ignored if the workload is paused or has open faults.
+    DeleteWorkload {
+        app: AppId,
+        key: String,
+    },
+    /// Starts or continues the deletion that the cluster map has had since `deleted_at`.
+    DeleteApplication {
+        app: AppId,
+        deleted_at: Timestamp,
+    },
+    /// Replaces the key of each deleted workload whose history has expired with its hash.
+    EraseKeys(Vec<WorkloadIndex>),
 }
 
 impl Command {
@@ -215,6 +227,7 @@ impl Command {
         match self {
             Self::DeliverMessages(delivery) => Some(delivery.last_id.sent_at),
             Self::RemoveMessages { receipt_time, .. } => Some(*receipt_time),
+            Self::DeleteApplication { deleted_at, .. } => Some(*deleted_at),
             Self::SetLegalHolds(update) => Some(update.changed_at),
             Self::Deploy { deployment, .. } => Some(deployment.created_at),
             Self::InstallTables { update, .. } => {

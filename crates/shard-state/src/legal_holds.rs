@@ -11,7 +11,7 @@ use serde::{Deserialize, Serialize};
 use tailfold_protocol::{
     AppId, Timestamp,
     cluster::ClusterMap,
-    legal_hold::{HistoryStart, HoldStarts},
+    legal_hold::{HistoryStart, HoldStarts, KeyHash},
 };
 use tailfold_storage::GroupStore;
 
@@ -22,7 +22,7 @@ use crate::state::ShardState;
 pub struct HoldUpdate {
     pub changed_at: Timestamp,
     /// Each is one workload, or without a key all of an application.
-    pub scopes: Vec<(AppId, Option<String>)>,
+    pub scopes: Vec<(AppId, Option<KeyHash>)>,
     pub needs_confirmation: bool,
 }
 
@@ -38,7 +38,7 @@ pub struct ShardHolds {
 impl ShardState {
     /// Returns the start of the history of `key` that a hold keeps.
     pub fn find_hold_start(&self, app: AppId, key: &str) -> Option<HistoryStart> {
-        self.holds.starts.find_start(app, Some(key))
+        self.holds.starts.find_start(app, || KeyHash::from_key(app, key))
     }
 
     /// Returns the earliest time whose state a replay of `key` can be asked for.
@@ -85,7 +85,11 @@ impl ShardState {
         let (previous, new_start) = (&self.holds.starts, self.get_new_hold_start());
         let mut starts = HoldStarts { released_at: previous.released_at, ..Default::default() };
         for (app, key) in update.scopes {
-            let start = previous.find_start(app, key.as_deref()).unwrap_or(new_start);
+            let inherited = match key {
+                Some(hash) => previous.find_start(app, || hash),
+                None => previous.applications.get(&app).and_then(|holds| holds.start),
+            };
+            let start = inherited.unwrap_or(new_start);
             let holds = starts.applications.entry(app).or_default();
             match key {
                 Some(key) => drop(holds.keys.insert(key, start)),

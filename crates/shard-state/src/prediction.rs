@@ -103,6 +103,8 @@ impl SpeculativeInputs {
             Command::OpenProducer
             | Command::OpenPortableProducer { .. }
             | Command::Redrive(_)
+            | Command::DeleteWorkload { .. }
+            | Command::DeleteApplication { .. }
             | Command::Deploy { .. }
             | Command::InstallTables { .. }
             | Command::SetSlowdown(_)
@@ -124,6 +126,7 @@ impl SpeculativeInputs {
             | Command::RecordPrefix { .. }
             | Command::ExpireOutputs { .. }
             | Command::SetLegalHolds(_)
+            | Command::EraseKeys(_)
             | Command::PauseLoop { .. }
             | Command::BoundTables { .. }
             | Command::ReleaseTables { .. }
@@ -277,6 +280,10 @@ impl SpeculativeInputs {
         visit: &mut impl FnMut(WorkloadIndex, &Workload, &InputRecord<'_>),
     ) -> bool {
         let workload @ Workload { app, key, .. } = &state.workloads[index];
+        // No input of a deleted workload is predicted, and none changes another workload's offsets.
+        if state.find_deletion(workload).is_some() {
+            return true;
+        }
         if workload.needs_boundary(state.get_releases(*app))
             || workload.is_in_imported_range()
             || (!self.unpredicted_workloads.is_empty()

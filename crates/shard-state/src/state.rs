@@ -167,7 +167,10 @@ impl ShardState {
             let from = self.history.get_dense_sequence(from);
             let mut is_unknown = watermarks.get_first_in_runs().unwrap_or(outputs.tail) > from;
             for (_, workload) in self.workloads.iter_from(WorkloadIndex(0)) {
-                if workload.app == app && has_prefix(&workload.key, key_prefix) {
+                // An erased key can have had the prefix.
+                if workload.app == app
+                    && (has_prefix(&workload.key, key_prefix) || workload.is_erased())
+                {
                     let expired_end = workload.output_runs.find_end_before(outputs.first);
                     if *expired_end.start() > from {
                         return true;
@@ -273,6 +276,7 @@ impl ShardState {
         key: &str,
     ) -> Result<WorkloadIndex, WorkloadRefusal> {
         if let Some(index) = self.find_workload(app, key) {
+            self.restore_key(index, key);
             return Ok(index);
         }
         self.find_workload_refusal(app).map_or(Ok(()), Err)?;

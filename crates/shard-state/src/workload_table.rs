@@ -3,13 +3,18 @@
 //! Only a repair takes time in proportion to the table: workloads are in pages that never move, and
 //! the index by key is divided into parts that grow separately.
 
-use std::{collections::BTreeMap, hash::BuildHasher, ops::Index};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    hash::BuildHasher,
+    ops::Index,
+};
 
 use arrayvec::ArrayVec;
 use hashbrown::HashTable;
 use tailfold_protocol::{
     AppId, WorkloadIndex,
     codec::{DecodeError, decode_prefix},
+    legal_hold::KeyHash,
     prefetch::prefetch_value,
     records::AppendRecord,
 };
@@ -31,7 +36,7 @@ const MIN_DIVIDED_INDEX_LEN: usize = 8192;
 /// Workloads are looked up in groups of this size, so that their cache misses overlap.
 pub(crate) const LOOKUP_GROUP_SIZE: usize = 16;
 
-/// Consecutive records of a batch, each with the index of its workload if that exists.
+/// Consecutive records of a batch, each with the index of its workload if that exists and is not erased.
 pub(crate) type RecordGroup<'a> =
     ArrayVec<(AppendRecord<'a>, Option<WorkloadIndex>), LOOKUP_GROUP_SIZE>;
 
@@ -60,6 +65,10 @@ pub struct WorkloadTable {
     /// The same for each installed application, by application id.
     workload_counts: Vec<u64>,
     sizes: SizeTable<AppId>,
+    /// The deleted workloads that still have their keys.
+    pub deleted_indexes: BTreeSet<WorkloadIndex>,
+    /// The erased workloads, which `key_index` lacks.
+    tombstones: BTreeMap<KeyHash, WorkloadIndex>,
     pub incidents: IncidentIndex,
     /// The workloads' timers and messages, which a checkpoint stores with them.
     pub effect_rows: EffectRows,
@@ -73,6 +82,8 @@ impl Default for WorkloadTable {
         let (pages, len, key_hasher, workload_counts, changed) = Default::default();
         let key_index = vec![HashTable::new()];
         Self {
+            deleted_indexes: BTreeSet::new(),
+            tombstones: BTreeMap::new(),
             incidents: IncidentIndex::default(),
             effect_rows: EffectRows::default(),
             pages,
@@ -165,8 +176,17 @@ impl WorkloadTable {
         Some(workload)
     }
 
+    /// Also finds an erased workload.
     #[inline]
     pub fn find_index(&self, app: AppId, key: &str) -> Option<WorkloadIndex> {
+        self.find_unerased_index(app, key).or_else(|| {
+            self.tombstones.first_key_value()?;
+            self.tombstones.get(&KeyHash::from_key(app, key)).copied()
+        })
+    }
+
+    #[inline]
+    fn find_unerased_index(&self, app: AppId, key: &str) -> Option<WorkloadIndex> {
         self.find_by_hash(self.hash_key(app, key), |index| self[index].has_key(app, key))
     }
 
@@ -210,7 +230,7 @@ impl WorkloadTable {
         indexes.for_each(prefetch);
         for (AppendRecord { app, key, .. }, index) in group {
             if index.is_some_and(|index| !self[index].has_key(*app, key)) {
-                *index = self.find_index(*app, key);
+                *index = self.find_unerased_index(*app, key);
             }
         }
         Ok(())
@@ -237,7 +257,6 @@ impl WorkloadTable {
             entries.for_each(|entry| self.insert_key(entry));
         }
         if !workload.is_table_log() {
-            self.insert_key(KeyEntry { hash: self.hash_key(workload.app, &workload.key), index });
             *self.application_counts.entry(workload.app).or_default() += 1;
             if let Some(count) = self.workload_counts.get_mut(workload.app.0 as usize) {
                 *count += 1;
@@ -256,7 +275,45 @@ impl WorkloadTable {
         }
         self.pages[page_index].workloads.push(workload);
         self.len += 1;
+        self.index_key(index);
         index
+    }
+
+    /// Gives a deleted workload another key. `edit` marks it as erased, or undoes that.
+    pub(crate) fn replace_key(
+        &mut self,
+        index: WorkloadIndex,
+        key: &str,
+        edit: impl FnOnce(&mut Workload),
+    ) {
+        let previous = &self[index];
+        let (app, previous_bytes) = (previous.app, previous.key.len());
+        let (hash, key_hash) = (self.hash_key(app, &previous.key), previous.compute_key_hash());
+        let part_index = self.select_part(hash);
+        let entry =
+            self.key_index[part_index].find_entry(widen_hash(hash), |entry| entry.index == index);
+        if let Ok(entry) = entry {
+            entry.remove();
+        }
+        self.tombstones.remove(&key_hash);
+        self.deleted_indexes.remove(&index);
+        self.sizes.add_bytes(app, key.len());
+        self.sizes.subtract_bytes(app, previous_bytes);
+        let workload = self.get_mut(index).expect("it was found above");
+        workload.key = key.into();
+        edit(workload);
+        self.index_key(index);
+    }
+
+    fn index_key(&mut self, index: WorkloadIndex) {
+        let workload = &self[index];
+        if workload.is_erased() {
+            self.tombstones.insert(workload.compute_key_hash(), index);
+        } else if !workload.is_table_log() {
+            let hash = self.hash_key(workload.app, &workload.key);
+            self.deleted_indexes.extend(workload.get_deletion().map(|_| index));
+            self.insert_key(KeyEntry { hash, index });
+        }
     }
 
     /// Returns the workloads from `start` in index order. On a lane, take a bounded number.

@@ -26,6 +26,7 @@ mod profile;
 #[cfg(test)]
 mod replication_tests;
 mod restore;
+mod retention;
 mod runaway;
 mod scenarios;
 mod simulation;
@@ -90,6 +91,9 @@ pub fn run_variant(seed: u64, variant: Variant) -> Result<RunSummary, Violation>
     if variant == Variant::Kafka {
         kafka::adapt_profile(&mut profile, &mut scheduler);
     }
+    if variant.has_accounts() {
+        profile.short_audit_horizon = Some(std::time::Duration::from_secs(1 + seed % 3));
+    }
     tracing::info!(seed, ?profile);
     let mut simulation = Simulation::start_adapted(profile, scheduler, |config| {
         // The guests are too cheap to get deltas otherwise.
@@ -107,6 +111,9 @@ pub fn run_variant(seed: u64, variant: Variant) -> Result<RunSummary, Violation>
             simulation.skip_time()?;
         }
         run_round(&mut simulation)?;
+    }
+    if variant.has_accounts() {
+        simulation.verify_erasure()?;
     }
     Ok(summarize_run(&simulation))
 }
@@ -151,6 +158,7 @@ fn run_round(simulation: &mut Simulation) -> Result<(), Violation> {
 
 fn summarize_run(
     Simulation {
+        accounts,
         world,
         history,
         faults,
@@ -215,7 +223,13 @@ fn summarize_run(
         .chain(kafka.iter().flat_map(kafka::KafkaClients::list_counts))
         .chain(payments.list_counts())
         .chain(imports.list_counts())
-        .chain(restores.counts.iter().map(|(name, count)| ((*name).to_owned(), *count)))
+        .chain(
+            restores
+                .counts
+                .iter()
+                .chain(&accounts.counts)
+                .map(|(name, count)| ((*name).to_owned(), *count)),
+        )
         .chain(fault_counts)
         .chain(trigger_counts);
     RunSummary { trace_hash: world.network.trace_hash, counts: counts.collect() }

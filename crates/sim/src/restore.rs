@@ -179,6 +179,8 @@ impl Simulation {
         } else if self.profile.variant.has_transfers() || self.profile.variant.has_imports() {
             map.start_restore_pause(restore.config.time, RestorePhase::Paused);
         }
+        map.legal_holds.needs_confirmation = self.profile.variant.has_accounts();
+        self.accounts.record_restore(restore.config.time);
         config.initial_map = map.into();
         (config.restore, self.restores.initial_objects) = (Some(restore.config), objects);
         let max_latency = self.world.network.max_latency;
@@ -243,6 +245,8 @@ impl Simulation {
             self.deploy_tables()?;
         } else if self.profile.variant.has_imports() {
             self.continue_imports()?;
+        } else if self.profile.variant.has_accounts() {
+            self.deploy_accounts()?;
         }
         // This node has not copied its files when the operator deletes the source.
         let mut absent_node = None;

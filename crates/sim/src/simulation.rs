@@ -36,6 +36,7 @@ pub struct Simulation {
     pub faults: FaultSchedule,
     pub kafka: Option<KafkaClients>,
     pub imports: crate::imports::Imports,
+    pub accounts: crate::retention::Accounts,
     pub payments: crate::payments::Payments,
     pub restores: crate::restore::Restores,
     pub tables: crate::tables::Tables,
@@ -92,6 +93,7 @@ impl Simulation {
             faults: FaultSchedule::default(),
             kafka: None,
             imports: Default::default(),
+            accounts: Default::default(),
             payments: Default::default(),
             restores: Default::default(),
             tables: Default::default(),
@@ -107,6 +109,9 @@ impl Simulation {
         }
         if simulation.profile.variant.has_tables() {
             simulation.deploy_tables()?;
+        }
+        if simulation.profile.variant.has_accounts() {
+            simulation.deploy_accounts()?;
         }
         if simulation.profile.variant.has_payments() {
             simulation.deploy_payments()?;

@@ -52,6 +52,10 @@ pub enum Variant {
     RestoredPayments,
     /// Like `restore`, on links of 12 Mbit/s and disks of 3,000 operations/s
     LimitedDevices,
+    /// Accounts are held and deleted under a short audit horizon
+    Retention,
+    /// Both `restore` and `retention`
+    RestoredRetention,
     /// In each round, a new application imports a history in interrupted runs, and goes live
     Imports,
     /// Both `restore` and `imports`, which continue in each restored cluster
@@ -66,7 +70,8 @@ impl Variant {
     pub(crate) fn has_restores(self) -> bool {
         matches!(
             self,
-            Self::Restore
+            Self::RestoredRetention
+                | Self::Restore
                 | Self::RestoredTransfers
                 | Self::RestoredPayments
                 | Self::LimitedDevices
@@ -81,6 +86,10 @@ impl Variant {
 
     pub(crate) fn has_tables(self) -> bool {
         matches!(self, Self::Tables | Self::RestoredTables)
+    }
+
+    pub(crate) fn has_accounts(self) -> bool {
+        matches!(self, Self::Retention | Self::RestoredRetention)
     }
 
     pub(crate) fn has_payments(self) -> bool {
@@ -113,6 +122,8 @@ impl Variant {
             | Self::Restore
             | Self::LimitedDevices
             | Self::Waits
+            | Self::Retention
+            | Self::RestoredRetention
             | Self::Runaway
             | Self::Tables
             | Self::RestoredTables

@@ -27,6 +27,9 @@ pub struct ApplicationReport {
     pub deployment: u32,
     /// Changes with each release, pause, resumption and skip. The header `Expected-Revision` takes it.
     pub revision: String,
+    /// Present if the application is deleted.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub deleted_at: Option<String>,
     /// Present in a cluster report.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub health: Option<ApplicationHealth>,
@@ -143,6 +146,7 @@ pub fn list_application_reports(map: &ClusterMap) -> Vec<ApplicationReport> {
                 app.repeated_at.map(|time| format!(".{}", time.0)).unwrap_or_default()
             ),
             health: None,
+            deleted_at: app.deleted_at.map(|time| time.to_string()),
         })
         .collect()
 }

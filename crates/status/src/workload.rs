@@ -54,6 +54,8 @@ pub struct WorkloadReport {
     pub cost: Option<CostReport>,
     /// The time from which a legal hold keeps the history. Null without one.
     pub held_from: Option<String>,
+    /// Null unless the workload or its application is deleted.
+    pub deleted_at: Option<String>,
     pub problems: Vec<Problem>,
 }
 
@@ -67,6 +69,7 @@ impl WorkloadReport {
             app: app_name.to_owned(),
             pause: info.pause.as_ref().map(PauseReport::from),
             key: info.key.clone(),
+            deleted_at: info.deletion.map(|deletion| deletion.deleted_at.to_string()),
             held_from: info.held_from.map(|time| time.to_string()),
             shard: shard.0,
             owner: info.owner,

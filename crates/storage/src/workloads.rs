@@ -45,6 +45,9 @@ pub(crate) struct WorkloadRun {
     pub workload_end: u32,
     pub first_index: LogIndex,
     pub last_index: LogIndex,
+    /// Whether it replaces rows that must leave the disk.
+    #[serde(default, with = "tailfold_protocol::version::since_v5")]
+    pub erases_rows: bool,
 }
 
 impl WorkloadRun {
@@ -73,7 +76,15 @@ impl WorkloadRun {
             handles.push(writer.write_block(&block)?);
             writer.write_value(&handles)
         })?;
-        Ok(Self { file, root, row_count, workload_end, first_index, last_index })
+        Ok(Self {
+            file,
+            root,
+            row_count,
+            workload_end,
+            first_index,
+            last_index,
+            erases_rows: false,
+        })
     }
 
     /// Merges consecutive runs, oldest first.

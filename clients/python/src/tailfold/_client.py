@@ -315,6 +315,14 @@ class Client:
         """Lets a restored cluster trim. First add the holds that the restore has lost."""
         self._send_request("POST", "/v1/legal-holds/confirm")
 
+    def delete_workload(self, app: str, key: str) -> None:
+        """Ends the workload for good. Its later inputs are saved and rejected."""
+        self._send_request("DELETE", _build_path(app, key), headers=_build_key_header())
+
+    def delete_application(self, app: str) -> None:
+        """Ends every present and future workload of `app` for good."""
+        self._send_request("POST", _build_path(app, None, "/delete"))
+
     def get_pause(self, app: str, key: str) -> Pause | None:
         pause = json.loads(self._send_request("GET", _build_path(app, key))).get("pause")
         return Pause(*(pause[name] for name in Pause._fields)) if pause else None

@@ -72,6 +72,7 @@ impl Auditor {
         let app = client.find_application(app).await?;
         let admission = self.admit_scan(app).await?;
         let mut workloads = client.list_workloads(app, "").await?;
+        workloads.retain(|info| info.deletion.is_none());
         let deployments = list_deployments(client, app, &workloads).await?;
         let releases = Releases(&deployments);
         let target = deployments.iter().find(|deployment| deployment.id == id);

@@ -79,6 +79,7 @@ impl Auditor {
         let app = client.find_application(app).await?;
         let admission = self.admit_scan(app).await?;
         let mut workloads = list_workloads(client, app, &options.keys, &deployment).await?;
+        workloads.retain(|info| info.deletion.is_none());
         workloads.sort_by_cached_key(|info| {
             (Reverse(info.position.next_input_offset), info.index, info.key.clone())
         });

@@ -9,6 +9,7 @@ mod bench;
 mod certificates;
 mod check_promises;
 mod completions;
+mod delete;
 mod demo;
 mod deploy;
 mod dev;
@@ -120,6 +121,8 @@ pub enum Command {
     /// Keep the history of a workload or an application past the audit horizon
     #[command(subcommand)]
     LegalHold(legal_hold::Command),
+    /// End a workload or an application; its history is erased after the audit horizon
+    Delete(delete::Arguments),
     /// Show, verify and wait for the continuous backup
     #[command(subcommand)]
     Backup(backup::Command),
@@ -193,6 +196,7 @@ impl Command {
             Self::Token(command) => block_on(token::run_command(command)),
             Self::Retention(arguments) => block_on(retention::run_command(arguments)),
             Self::LegalHold(command) => block_on(legal_hold::run_command(command)),
+            Self::Delete(arguments) => block_on(delete::run_command(arguments)),
             Self::Backup(command) => block_on(backup::run_command(command)),
             Self::AdminLog(arguments) => block_on(admin_log::run_command(arguments)),
             Self::Node(arguments) => block_on(node::run_command(arguments)),

@@ -58,7 +58,9 @@ pub async fn run_command(arguments: Arguments) -> anyhow::Result<()> {
 
 fn format_cluster(report: &ClusterReport) -> String {
     let totals = &report.totals;
-    let applications: Vec<_> = report.applications.iter().map(|app| app.name.as_str()).collect();
+    let applications: Vec<_> = (report.applications.iter())
+        .map(|app| format!("{}{}", app.name, app.deleted_at.as_ref().map_or("", |_| " (deleted)")))
+        .collect();
     let available_count = report.shards.iter().filter(|shard| shard.counts.is_some()).count();
     let mut text = format_problems(&report.problems, "The cluster is healthy.");
     text.extend(report.warnings.iter().map(|warning| format_problem("Warning", warning)));
@@ -196,7 +198,7 @@ fn format_workload_table(reports: &[WorkloadReport]) -> String {
     let rows = reports.iter().map(|report| {
         [
             report.app.clone(),
-            report.key.clone(),
+            report.key.clone() + report.deleted_at.as_ref().map_or("", |_| " (deleted)"),
             report.input_tail.to_string(),
             (report.input_tail - report.next_input_offset).to_string(),
             format!("{} ms", report.wait_ms),
@@ -258,7 +260,8 @@ fn format_retention(report: &WorkloadReport) -> String {
         .held_from
         .iter()
         .map(|time| ("Legal hold", format!("keeps the history from {time}")));
-    hold.map(|field| format_fields([field])).collect()
+    let deletion = report.deleted_at.iter().map(|time| ("Deleted", format!("at {time}")));
+    deletion.chain(hold).map(|field| format_fields([field])).collect()
 }
 
 pub fn format_problems(problems: &[Problem], summary_without_problems: &str) -> String {

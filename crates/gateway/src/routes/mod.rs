@@ -7,6 +7,7 @@ mod audit;
 mod backtest;
 mod calls;
 mod console;
+mod deletion;
 mod direct;
 mod health;
 mod import;
@@ -62,7 +63,8 @@ pub(crate) fn create_router(gateway: Arc<Gateway>) -> Router {
         .routes(routes!(read::read_outputs))
         .routes(routes!(read::subscribe_outputs))
         .routes(routes!(query::query_state))
-        .routes(routes!(health::describe_workload))
+        .routes(routes!(health::describe_workload, deletion::delete_workload))
+        .routes(routes!(deletion::delete_application))
         .routes(routes!(workloads::search_workloads))
         .routes(routes!(workloads::list_states))
         .routes(routes!(search::search_inputs))

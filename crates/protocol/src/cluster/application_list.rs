@@ -13,6 +13,7 @@ use crate::{AppId, DeploymentId, DirectiveId, shared_map::SharedMap};
 /// Represents an application that the token of the map's holder does not cover.
 static HIDDEN_APPLICATION: Application = Application {
     table_set_id: 0,
+    deleted_at: None,
     name: String::new(),
     latest_deployment: DeploymentId(0),
     latest_directive: DirectiveId(0),

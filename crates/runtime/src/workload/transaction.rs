@@ -3,8 +3,9 @@
 use tailfold_module::format::Entry;
 use tailfold_protocol::{
     codec::encode_into,
+    deletion::DELETION_REASON,
     effect::{InputCause, TimerId},
-    fault::FaultKind,
+    fault::{FaultKind, format_message_prefix},
     pause::Skip,
     records::{InputRecord, OutputBody},
     step::StepOutput,
@@ -68,6 +69,16 @@ impl OutputWriter<'_> {
         self.write_output(OutputBody::Rejected { reason });
         InputOutcome { output_count: 1, is_rejected: true, ..InputOutcome::default() }
     }
+}
+
+/// Returns the reason with which a deleted workload rejects an input, unless nobody has sent that.
+#[cold]
+fn find_deletion_rejection(cause: Option<InputCause<'_>>) -> Option<String> {
+    let prefix = match cause {
+        None | Some(InputCause::RedriveTimers { .. }) => String::new(),
+        Some(cause) => format_message_prefix(cause)?,
+    };
+    Some(prefix + DELETION_REASON)
 }
 
 impl Workload {
@@ -153,6 +164,14 @@ impl Workload {
         let timer_id = timer.map(|timer| timer.timer_id);
         let mut writer = OutputWriter { input_index, timer_id, buffer: outputs };
         self.effects.clear();
+        if record.cause.get_marks().is_deleted {
+            self.discard_state()?;
+            self.fault_detail = None;
+            let rejection = find_deletion_rejection(cause);
+            let outcome = rejection.map(|reason| writer.reject_call(&mut call, &reason));
+            let outcome = InputOutcome { has_timer_changes: true, ..outcome.unwrap_or_default() };
+            return Ok(Some(self.advance_position(&call, (input, None), outcome)));
+        }
         let (entry, fired_timer) = match self.select_handler(timer.is_some(), cause) {
             Handler::Apply => (Entry::Apply, None),
             Handler::Timer(timer_id) => (Entry::HandleTimer, Some(timer_id)),
@@ -285,6 +304,7 @@ impl Workload {
                 InputCause::Timer { .. }
                 | InputCause::RedriveTimers { .. }
                 | InputCause::DismissTimers { .. }
+                | InputCause::Deletion
                 | InputCause::RestoreTimer { .. }
                 | InputCause::AdvanceTime { .. },
             ) => Handler::Host { rejection: None },

@@ -24,6 +24,7 @@ use crate::{
     branch_start::BranchStart,
     calls::Calls,
     configuration::ConfigurationSync,
+    deletions::Deletions,
     gateway_heartbeats::GatewayHeartbeats,
     key_queries::KeyQueries,
     latency::LatencyRecorder,
@@ -60,6 +61,7 @@ pub struct Leader {
     listings: Listings,
     summary_scanner: SummaryScanner,
     output_expiry: OutputExpiry,
+    deletions: Deletions,
     proposed_workload_limit: Option<WorkloadLimit>,
     calls: Calls,
     /// Since the last poll, which removes all of them in one pass.
@@ -98,6 +100,7 @@ impl Leader {
             listings: Listings::default(),
             summary_scanner: SummaryScanner::default(),
             output_expiry: OutputExpiry::default(),
+            deletions: Deletions::default(),
             proposed_workload_limit: state.workload_limit.clone(),
             cancelled_requests: Default::default(),
             calls: Calls::default(),
@@ -367,6 +370,7 @@ impl Leader {
                 &mut self.proposals,
                 !self.configuration.has_staged_module(),
             ),
+            self.deletions.poll(context, (state, store), &self.dispatcher, &mut self.proposals),
             self.key_queries.poll(context, state, store, shares),
             self.subscriptions.read_history(context, state, store),
         ];

@@ -104,6 +104,12 @@ impl Leader {
                 let read = self.reads.admit_read(PendingRead::new(requester, session, request))?;
                 self.proposals.push_time_barrier(read);
             }
+            ShardRequest::DeleteWorkload { app, ref key } => {
+                let command = Command::DeleteWorkload { app, key: key.clone() };
+                let read = self.reads.admit_read(PendingRead::new(requester, session, request))?;
+                self.proposals.push_command(command);
+                self.proposals.push_time_barrier(read);
+            }
             ShardRequest::BeginEpoch => {
                 let read = self.reads.admit_read(PendingRead::new(requester, session, request))?;
                 let override_count = context.consensus.get_override_count();

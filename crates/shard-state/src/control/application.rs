@@ -17,7 +17,7 @@ pub struct ApplicationControl {
     /// Without the counts of workloads, which the `IncidentIndex` has.
     pub(super) status: ApplicationStatus,
     /// The keys that an operator paused or, while the whole application is paused, resumed.
-    excepted_keys: BTreeSet<String>,
+    pub(super) excepted_keys: BTreeSet<String>,
     /// When the whole application was last paused, resumed, and resumed with a skip.
     pub(super) paused_at: Timestamp,
     pub(super) resumed_at: Timestamp,
@@ -28,6 +28,8 @@ pub struct ApplicationControl {
     pub(super) redrive_counts: RedriveCounts,
     #[serde(default, rename = "imports", with = "tailfold_protocol::version::since_v4")]
     pub(super) prefix_usages: PrefixUsages,
+    #[serde(default, with = "tailfold_protocol::version::since_v5")]
+    pub(super) deletion: Option<super::deletion::ApplicationDeletion>,
 }
 
 impl ApplicationControl {
@@ -100,6 +102,7 @@ impl ShardState {
             paused_workload_count: incidents.count_paused(app),
             unmigrated_workload_count: incidents.count_unmigrated(app, stable.id),
             import: self.describe_import(app),
+            deleted_at: self.find_application_deletion(app),
             holds_changed_at: Some(self.holds.changed_at),
             has_old_rules: stable.limits.adopt_rules(self.active_version) != stable.limits,
             ..self.find_control(app).map(|control| control.status.clone()).unwrap_or_default()

@@ -22,7 +22,7 @@ impl Workload {
     /// nothing for a dormant workload.
     #[inline]
     pub(crate) fn add_boundaries(&mut self, releases: Releases<'_>, version: FormatVersion) {
-        if !self.needs_boundary(releases) {
+        if !self.needs_boundary(releases) || self.get_deletion().is_some() {
             return;
         }
         let newer = releases.list_after(self.input_deployment).iter().map(|newer| newer.id);
@@ -47,7 +47,7 @@ impl Workload {
         excluded: Option<DeploymentId>,
     ) {
         assert!(offset >= self.position.next_input_offset, "input {offset} is processed");
-        if offset == self.input_tail {
+        if offset == self.input_tail || self.is_deleted_at(offset) {
             return;
         }
         let target = releases.select_target(&self.key);
@@ -118,7 +118,7 @@ impl Workload {
         let is_withdrawn = releases.is_withdrawn(deployment)
             || (version >= FormatVersion::V4
                 && releases.is_withdrawn(self.find_running_deployment(deployment)));
-        if continues && self.has_waiting_inputs() && is_withdrawn {
+        if continues && self.has_waiting_inputs() && is_withdrawn && !self.is_deleted_at(offset) {
             return Some(offset);
         }
         let pending = self.get_pending_boundaries();

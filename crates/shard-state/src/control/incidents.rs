@@ -34,7 +34,7 @@ impl IncidentIndex {
         if !workload.get_faults().list_open().is_empty() {
             self.faulted.entry(app).or_default().insert(index);
         }
-        if workload.find_migration_failure().is_some() {
+        if workload.find_migration_failure().is_some() && workload.get_deletion().is_none() {
             self.unmigrated.entry((app, workload.position.deployment)).or_default().insert(index);
         }
     }

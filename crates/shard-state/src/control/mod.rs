@@ -14,6 +14,7 @@
 
 mod application;
 mod boundaries;
+mod deletion;
 mod faults;
 mod incidents;
 mod pauses;
@@ -36,6 +37,10 @@ pub struct WorkloadControl {
     /// In ascending order of offset.
     skips: Vec<Skip>,
     faults: FaultLedger,
+    #[serde(default, with = "tailfold_protocol::version::since_v5")]
+    deletion: Option<tailfold_protocol::deletion::Deletion>,
+    #[serde(default, with = "tailfold_protocol::version::since_v5")]
+    is_erased: bool,
 }
 
 impl Workload {

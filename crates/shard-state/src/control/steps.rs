@@ -53,7 +53,9 @@ impl ShardState {
         let precedes_boundary = step.migrations.len() < workload.list_due_boundaries().len();
         let cause = if let Some(cause) = find_state_change(workload, step) {
             cause
-        } else if releases.is_withdrawn(running) {
+        } else if releases.is_withdrawn(running)
+            && !workload.is_deleted_at(step.expected.next_input_offset)
+        {
             if precedes_boundary {
                 return Err(self.advance_boundaries(step, observer));
             }

@@ -68,6 +68,14 @@ impl TimerTable {
         self.remove_deadline(app, (deadline, workload, id));
     }
 
+    /// Removes the workload's timers that have rows.
+    pub(crate) fn remove_workload_timers(&mut self, workload: WorkloadIndex) {
+        let ids = (workload, TimerId(0))..=(workload, TimerId(u64::MAX));
+        while let Some((&(_, id), _)) = self.rows_by_id.range(ids.clone()).next() {
+            self.remove_timer(workload, id);
+        }
+    }
+
     /// Indexes a change to the summary of a workload's timers.
     pub(crate) fn replace_summary(
         &mut self,

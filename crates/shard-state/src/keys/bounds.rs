@@ -34,6 +34,12 @@ impl KeyBounds {
         }
     }
 
+    /// Replaces each key with the greatest one of its length, which is a bound too.
+    pub(crate) fn erase_keys(&mut self) {
+        let earlier = self.earlier.iter_mut().map(|(bound, _)| bound);
+        earlier.chain([&mut self.greatest]).for_each(|bound| bound.fill(u8::MAX));
+    }
+
     /// Returns the earliest time at which `key` can have been recorded, or `None` if it never was.
     #[inline]
     pub fn find_earliest_use(&self, key: &[u8]) -> Option<Timestamp> {

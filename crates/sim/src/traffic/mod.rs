@@ -151,6 +151,8 @@ impl Simulation {
             return self.start_payment_operation();
         } else if self.profile.variant.has_tables() && scheduler.random.random_bool(0.5) {
             return self.start_table_operation();
+        } else if self.profile.variant.has_accounts() && scheduler.random.random_bool(0.7) {
+            return self.start_account_operation();
         }
         let client = scheduler.draw_item(&Traffic::CLIENTS);
         // The lower of two draws makes the first workloads hot and the last ones dormant.

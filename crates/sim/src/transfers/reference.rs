@@ -136,6 +136,7 @@ impl Reference {
                 self.faulted_at.take_if(|offset| *offset < end.0);
             }
             Some(InputCause::AdvanceTime { .. }) => unreachable!("the transfers have no import"),
+            Some(InputCause::Deletion) => unreachable!("no account is deleted"),
             Some(InputCause::RestoreTimer { .. }) => unreachable!("no handler returns an error"),
             None | Some(InputCause::Message { .. }) => {
                 self.early_timer_count += u64::from(fired_count);

@@ -138,6 +138,9 @@ impl Simulation {
         if self.profile.variant.has_transfers() {
             self.verify_transfers()?;
         }
+        if self.profile.variant.has_accounts() {
+            self.verify_accounts()?;
+        }
         if self.profile.variant.has_payments() {
             self.verify_payments()?;
         }

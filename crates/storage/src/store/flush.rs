@@ -26,6 +26,8 @@ pub(super) struct SealedMemtable {
     pub version: FormatVersion,
     /// Whether its workload run replaces all earlier ones.
     pub has_all_rows: bool,
+    /// See [`WorkloadRun::erases_rows`].
+    pub erases_rows: bool,
 }
 
 pub(super) struct FlushedFiles {
@@ -119,7 +121,10 @@ impl SealedMemtable {
         if self.has_all_rows {
             manifest.workload_runs.clear();
         }
-        manifest.workload_runs.extend(files.workload_run);
+        if let Some(mut run) = files.workload_run {
+            run.erases_rows = self.erases_rows;
+            manifest.workload_runs.push(run);
+        }
         manifest.segments.extend(files.segment);
         manifest.key_runs.extend(files.key_run);
         // The log is replayed from this checkpoint, so later expiries must not remove a run.

@@ -75,6 +75,8 @@ pub struct GroupStore {
     changed_auxiliary_count: usize,
     /// Whether `active` receives every row of the workload table.
     is_rewriting_workloads: bool,
+    /// Whether the rows that those of `active` replace must leave the disk.
+    erases_rows: bool,
     /// Oldest first.
     sealed: VecDeque<Arc<SealedMemtable>>,
     manifest: Arc<Manifest>,
@@ -216,6 +218,11 @@ impl GroupStore {
         self.active.put_auxiliary_row(index, write_state);
     }
 
+    /// Makes every row that the next checkpoint has replaced leave the disk soon after it.
+    pub fn erase_replaced_rows(&mut self) {
+        self.erases_rows = true;
+    }
+
     /// Reports how many auxiliary rows the next checkpoint will put, which counts toward a seal.
     pub fn set_changed_auxiliary_count(&mut self, row_count: usize) {
         self.changed_auxiliary_count = row_count;
@@ -326,6 +333,7 @@ impl GroupStore {
             holds,
             version,
             has_all_rows,
+            erases_rows: std::mem::take(&mut self.erases_rows),
         };
         self.sealed.push_back(Arc::new(sealed));
         self.update_seal_threshold();

@@ -119,6 +119,7 @@ impl GroupStore {
             seal_threshold_bytes: 0,
             changed_auxiliary_count: 0,
             is_rewriting_workloads: false,
+            erases_rows: false,
             sealed: Default::default(),
             times: manifest.times,
             holds: manifest.holds.clone(),

@@ -226,8 +226,11 @@ pub(super) fn select_key_merge<'a>(runs: &'a [KeyRun], times: &Times) -> Option<
 /// later ones together.
 ///
 /// A row is therefore rewritten only after twice as many changes as its run has rows, and the number of
-/// runs is logarithmic in the table's size.
+/// runs is logarithmic in the table's size. Returns all runs if a row must leave the disk.
 pub(super) fn select_workload_merge(runs: &[WorkloadRun]) -> Option<&[WorkloadRun]> {
+    if runs.iter().skip(1).any(|run| run.erases_rows) {
+        return Some(runs);
+    }
     let is_due = |group: &&[WorkloadRun]| {
         let later_row_count: u64 = group[1..].iter().map(|run| run.row_count).sum();
         group.len() >= WORKLOAD_MERGE_FAN_IN && 2 * group[0].row_count <= later_row_count

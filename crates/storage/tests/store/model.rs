@@ -8,7 +8,7 @@ use tailfold_protocol::{
     AppId, ChunkOffset, DeploymentId, Digest, InputOffset, LogIndex, OutputOffset, OutputSequence,
     Term, Timestamp, WorkloadIndex,
     delta::Delta,
-    legal_hold::{HistoryStart, HoldStarts},
+    legal_hold::{HistoryStart, HoldStarts, KeyHash},
     records::{InputRecord, OutputBody, OutputRecord},
     step::{Position, SnapshotManifest, SnapshotRecord},
     version::FormatVersion,
@@ -151,9 +151,9 @@ impl Model {
         let start = HistoryStart { time: self.get_horizon_start(), sequence: OutputSequence(0) };
         let holds = Arc::make_mut(&mut self.holds);
         let keys = &mut holds.applications.entry(AppId(0)).or_default().keys;
-        match keys.remove(&workload.to_string()) {
+        match keys.remove(&hash_workload(workload)) {
             Some(_) => holds.released_at = self.time,
-            None => drop(keys.insert(workload.to_string(), start)),
+            None => drop(keys.insert(hash_workload(workload), start)),
         }
         self.entries.push((self.time, vec![Operation::Holds(self.holds.clone())]));
     }
@@ -328,8 +328,12 @@ impl Model {
     }
 }
 
+fn hash_workload(workload: impl ToString) -> KeyHash {
+    KeyHash::from_key(AppId(0), &workload.to_string())
+}
+
 pub fn find_hold_start(holds: &HoldStarts, workload: impl ToString) -> Option<Timestamp> {
-    holds.find_start(AppId(0), Some(&workload.to_string())).map(|start| start.time)
+    holds.find_start(AppId(0), || hash_workload(workload)).map(|start| start.time)
 }
 
 pub fn create_snapshot(offset: u64, chunk_offsets: Vec<ChunkOffset>) -> SnapshotRecord {

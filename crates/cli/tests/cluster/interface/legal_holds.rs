@@ -36,7 +36,7 @@ async fn audit_workload(fixture: &Fixture, workload: &str, receipt: &Value) -> V
     texts
 }
 
-async fn append_input(fixture: &Fixture, workload: &str, data: &str) -> Value {
+pub async fn append_input(fixture: &Fixture, workload: &str, data: &str) -> Value {
     let (app, key) = workload.split_once(' ').unwrap();
     let target = format!("POST /v1/apps/{app}/workloads/{key}/inputs?wait=30s");
     fixture.send(&target, data.to_owned()).await.parse_json()
@@ -145,7 +145,7 @@ async fn only_administrators_change_holds_and_only_auditors_see_them() {
     assert!(fixture.run_command("status echo m1", "").await.text.contains("Legal hold"));
     let log = fixture.run_command("admin-log", "").await.text;
     assert!(
-        log.contains("removed the legal hold on workload \"m1\" #") && log.contains("case-3"),
+        log.contains("removed the legal hold on workload \"m1\" of") && log.contains("case-3"),
         "{log}"
     );
 

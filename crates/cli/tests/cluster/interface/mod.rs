@@ -10,6 +10,7 @@ mod calls;
 mod capacity;
 mod commands;
 mod cursors;
+mod deletion;
 mod deployment_history;
 mod deployments;
 mod effects;
