@@ -127,6 +127,3 @@ The load was 49% to 50% of the agents' measured capacity, and 44% of their CPU t
 
 The question is how much of each event's lateness comes from restores, and so what standbys for all states could gain at most. Two clusters of a third of the size run side by side, so that
 they share the hosts' contention: the default, a standby for every state, no early dispatch, and states of 8 bytes.
-
-The next question is which part of the planner's 90 plans a second, and of the packets, makes outputs late without any event. One build has a switch for each candidate, and two clusters
-change them every 20 s, in opposite orders.

@@ -138,19 +138,13 @@ impl LoadMeter {
         let demand_rate = self.busy_rate - self.recovery_rate;
         smooth_value(&mut self.settled_rate, demand_rate, AgentLoad::SETTLING_TIME);
         if !is_saturated {
-            smooth_value(
-                &mut self.capacity,
-                self.core_count.into(),
-                CAPACITY_RECOVERY_TIME.mul_f32(tailfold_protocol::knobs::read_knob(20, 1.0)),
-            );
+            smooth_value(&mut self.capacity, self.core_count.into(), CAPACITY_RECOVERY_TIME);
             (self.current_capacity, self.saturated_duration) = (self.capacity, Duration::ZERO);
         } else if duration <= MAX_SATURATED_SAMPLE_DURATION {
             smooth_value(&mut self.capacity, busy_rate, CAPACITY_SMOOTHING_TIME);
             smooth_value(&mut self.current_capacity, busy_rate, LOAD_SMOOTHING_TIME);
             self.saturated_duration += duration;
-            if self.saturated_duration
-                > MAX_NOISE_DURATION.mul_f32(tailfold_protocol::knobs::read_knob(19, 1.0))
-            {
+            if self.saturated_duration > MAX_NOISE_DURATION {
                 self.capacity = self.current_capacity;
             }
         }

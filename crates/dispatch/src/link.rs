@@ -79,7 +79,6 @@ pub(crate) struct Channel {
     is_deferred: bool,
     /// The last [`AgentMessage::ReportInterval`].
     report_interval: Duration,
-    flushed_at: MonotonicTime,
     /// One bit for each of the last eight ticks with an answer, set if it was slow. Bit 0 is the latest.
     pub slow_ticks: u8,
     pub saturated_apps: Vec<AppId>,
@@ -239,11 +238,7 @@ impl Channel {
                 }
             }
             // A restore takes many round trips.
-            AgentMessage::HistoryRequest { is_bulk, .. }
-                if !*is_bulk || tailfold_protocol::knobs::read_knob(15, 0.0) == 0.0 =>
-            {
-                0
-            }
+            AgentMessage::HistoryRequest { .. } => 0,
             _ => return,
         };
         let threshold = if self.is_deferred { 1 } else { DEFERRAL_ANSWER_COUNT };
@@ -306,15 +301,7 @@ impl Channel {
         if self.outbox.is_empty() {
             None
         } else if self.urgency > Urgency::Piggyback {
-            let is_paced = self.is_deferred
-                && !self.report_interval.is_zero()
-                && now != self.flushed_at
-                && tailfold_protocol::knobs::read_knob(5, 0.0) > 0.0;
-            Some(if is_paced {
-                now.max(self.flushed_at.get_next_multiple(self.report_interval))
-            } else {
-                now
-            })
+            Some(now)
         } else {
             Some(*self.piggyback_deadline.get_or_insert(now + MAX_PIGGYBACK_DELAY))
         }
@@ -322,18 +309,6 @@ impl Channel {
 
     pub fn flush_outbox(&mut self, context: &mut Context<'_>, committed_time: Timestamp) {
         let interval = context.consensus.get_proposal_interval() * u32::from(self.is_deferred);
-        let interval = if interval.is_zero() {
-            interval
-        } else {
-            interval.max(Duration::from_micros(tailfold_protocol::knobs::read_knob(5, 0.0) as u64))
-        };
-        self.flushed_at = context.now.monotonic;
-        metrics::counter!(if self.is_deferred {
-            "tailfold_x_paced_feeds"
-        } else {
-            "tailfold_x_other_feeds"
-        })
-        .increment(1);
         if std::mem::replace(&mut self.report_interval, interval) != interval {
             self.send_message(context, AgentMessage::ReportInterval(interval));
         }

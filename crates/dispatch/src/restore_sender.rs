@@ -97,9 +97,7 @@ impl RestoreSender {
         let senders = &store.get_storage().get_bulk_budget().restore_senders;
         let share = self.window_share.get_or_insert_with(|| senders.clone());
         // The budget's own reference takes no share.
-        let window_bytes = tailfold_protocol::knobs::read_knob(7, NODE_WINDOW_BYTES as f32)
-            as usize
-            / (Arc::strong_count(share) - 1);
+        let window_bytes = NODE_WINDOW_BYTES / (Arc::strong_count(share) - 1);
         if self.unacknowledged_bytes >= window_bytes && self.next_measurement_at <= now {
             (self.unacknowledged_bytes, self.next_measurement_at) = (0, now + MEASUREMENT_INTERVAL);
             self.send_times.retain(|connection, _| {

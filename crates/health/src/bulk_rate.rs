@@ -151,9 +151,7 @@ impl RateController {
             self.floor_share = (self.floor_share * factor).max(min_floor_share).min(1.0);
             let max_rate = MAX_DEMAND_RATIO * self.demand_bytes_per_second.max(tick_rate);
             let rate = (self.bytes_per_second * factor).min(self.bytes_per_second.max(max_rate));
-            self.bytes_per_second = MIN_BYTES_PER_SECOND
-                .max(rate)
-                .min(f64::from(tailfold_protocol::knobs::read_knob(10, 1e6)) * 1e6);
+            self.bytes_per_second = MIN_BYTES_PER_SECOND.max(rate);
         } else {
             // The spare bandwidth can be much lower when the next transfer starts.
             self.floor_share += (INITIAL_FLOOR_SHARE - self.floor_share) * IDLE_DECAY;

@@ -23,7 +23,6 @@ pub mod input_digest;
 pub mod kafka;
 pub mod key_search;
 pub mod legal_hold;
-pub mod knobs;
 pub mod limits;
 pub mod live_query;
 pub mod machine;

@@ -174,11 +174,7 @@ impl Slot {
         let tier;
         (tier, task.budget_ns, task.gas_allowance) = match self.is_next_input_long {
             true => (Tier::Long, 0, u64::MAX),
-            false => (
-                short_tier,
-                tailfold_protocol::knobs::read_knob(9, JOB_QUANTUM_NS as f32) as u64,
-                JOB_GAS_ALLOWANCE,
-            ),
+            false => (short_tier, JOB_QUANTUM_NS, JOB_GAS_ALLOWANCE),
         };
         let copy_bytes = MIGRATION_COPY_COUNT * self.footprint.instance_bytes;
         let targets = task.migrations.iter().map(|(_, target)| target.get_initial_memory_bytes());

@@ -129,13 +129,10 @@ impl AgentEstimate {
     /// last move. After a short pause, a queue shrinks by itself.
     pub fn is_overloaded(&self) -> bool {
         let (previous_us, delay_us) = (self.previous_queue_delay_us, self.load.queue_delay_us);
-        previous_us >= tailfold_protocol::knobs::read_knob(0, URGENT_QUEUE_DELAY_US as f32) as u32
+        previous_us >= URGENT_QUEUE_DELAY_US
             && (!self.is_recovering() || self.get_demand_level() >= 1.0)
-            && (delay_us
-                >= tailfold_protocol::knobs::read_knob(1, STANDING_QUEUE_DELAY_US as f32) as u32
-                || (delay_us >= previous_us
-                    && self.get_recent_level()
-                        >= tailfold_protocol::knobs::read_knob(2, MIN_OVERLOAD_LEVEL)))
+            && (delay_us >= STANDING_QUEUE_DELAY_US
+                || (delay_us >= previous_us && self.get_recent_level() >= MIN_OVERLOAD_LEVEL))
             && self.relieved_at.is_none_or(|time| time + HANDOVER_TIME <= self.reported_at)
     }
 }

@@ -99,9 +99,7 @@ impl Planner {
         let members = self.list_members(true);
         let (mean_level, used_agent_count) =
             (self.compute_shard_level(&members), self.used_agents.len());
-        if mean_level <= tailfold_protocol::knobs::read_knob(8, BORROWING_LEVEL)
-            || used_agent_count == 0
-        {
+        if mean_level <= BORROWING_LEVEL || used_agent_count == 0 {
             return 0;
         }
         let (interval, added_count) = match &self.borrower.trial {
@@ -134,20 +132,6 @@ impl Planner {
             let lender = targets.extract_if(.., |target| target.agent == agent).next();
             let capacity_cores: f32 = targets.iter().map(|target| target.capacity_cores).sum();
             let max_level = RETURN_LEVEL.max(lender.map_or(0.0, |lender| lender.level));
-            if tailfold_protocol::knobs::read_knob(17, 0.0) > 0.0 {
-                let lender_level =
-                    self.fleet.estimates.get(&agent).map_or(0.0, |item| item.get_settled_level());
-                let used_cores: f32 = targets
-                    .iter()
-                    .map(|target| {
-                        self.fleet.estimates[&target.agent].get_settled_level()
-                            * target.capacity_cores
-                    })
-                    .sum();
-                let max_level = tailfold_protocol::knobs::read_knob(17, 0.0)
-                    .max(lender_level + MIN_BORROWED_ROOM / 2.0);
-                return (used_cores + cores < max_level * capacity_cores).then_some(agent);
-            }
             (cores < (max_level - compute_mean_level(&targets)) * capacity_cores).then_some(agent)
         });
         let since = &mut self.borrower.returnable_since;

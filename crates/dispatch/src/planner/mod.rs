@@ -349,9 +349,7 @@ impl Planner {
                 | self.replace_unfit_agents());
         let has_memory_moves = is_round && self.relieve_memory(now);
         let can_move = !self.has_waiting_restores;
-        let has_load_moves = ((can_move || tailfold_protocol::knobs::read_knob(21, 0.0) > 0.0)
-            && self.relieve_agents(now, is_round))
-            || has_memory_moves;
+        let has_load_moves = (can_move && self.relieve_agents(now, is_round)) || has_memory_moves;
         if (can_move && is_round && self.return_borrowed_agent(now))
             || has_substitutions
             || has_load_moves

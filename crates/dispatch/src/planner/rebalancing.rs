@@ -299,7 +299,6 @@ impl Planner {
             };
             let Some(target) = self.random.draw_target(&mut targets, get_weight) else { continue };
             target.add_bucket(&mut self.fleet, candidate, candidate.cores, f32::MAX);
-            metrics::counter!("tailfold_x_forced").increment(1);
             assign_agent(self.get_bucket_mut(candidate), target.agent);
         }
         !candidates.is_empty() && !targets.is_empty()
@@ -324,7 +323,7 @@ impl Planner {
         }
         let mut candidates = self.list_buckets(|bucket| bucket.substitute.is_some());
         sort_by_gain(&mut candidates);
-        let (mut has_changes, has_waiting) = (false, self.has_waiting_restores);
+        let mut has_changes = false;
         for candidate in candidates {
             let (bucket, fleet) = (*self.get_bucket_mut(&candidate), &mut self.fleet);
             let owner = bucket.owner;
@@ -336,13 +335,7 @@ impl Planner {
             {
                 fleet.add_demand(owner, candidate.cores);
                 owner
-            } else if is_round
-                && !(has_waiting && tailfold_protocol::knobs::read_knob(13, 0.0) > 0.0)
-                && candidate.cores * tailfold_protocol::knobs::read_knob(14, 1e9)
-                    >= candidate.move_s
-                        * f32::from(tailfold_protocol::knobs::read_knob(14, 0.0) > 0.0)
-                && fleet.admit_return(now, owner, &candidate)
-            {
+            } else if is_round && fleet.admit_return(now, owner, &candidate) {
                 owner
             } else {
                 continue;
@@ -375,28 +368,7 @@ impl Planner {
         let mut targets = self.fleet.list_targets(false);
         self.retain_usable_targets(&mut targets);
         let lowest_level = targets.iter().map(|target| target.level).fold(f32::MAX, f32::min);
-        let mean_level = compute_mean_level(&targets);
-        let min_level = (lowest_level + compute_level_gap(mean_level)).max(
-            mean_level + tailfold_protocol::knobs::read_knob(4, -1.0) * (1.0 - mean_level).max(0.1),
-        );
-        if is_round {
-            let count = self.fleet.estimates.len() as f32;
-            metrics::counter!("tailfold_x_settled").increment(
-                (self.fleet.estimates.values().map(|item| item.get_settled_level()).sum::<f32>()
-                    / count
-                    * 1e3
-                    / 3.2) as u64,
-            );
-            metrics::counter!("tailfold_x_capacity").increment(
-                (self.fleet.estimates.values().map(|item| item.get_capacity_cores()).sum::<f32>()
-                    / count
-                    * 1e3
-                    / 3.2) as u64,
-            );
-            metrics::counter!("tailfold_x_rounds").increment(1);
-            metrics::counter!("tailfold_x_level").increment((mean_level * 1e3 / 3.2) as u64);
-            metrics::counter!("tailfold_x_used").increment(self.used_agents.len() as u64);
-        }
+        let min_level = lowest_level + compute_level_gap(compute_mean_level(&targets));
         let estimates = self.fleet.estimates.iter();
         estimates
             .filter(|(agent, _)| self.fleet.is_fit(**agent) && self.used_agents.contains(agent))
@@ -460,26 +432,12 @@ impl Planner {
         let gap = compute_level_gap(mean_level);
         targets.retain(|target| target.agent != agent);
         // The agent's other leaders move the same fraction of their buckets.
-        let goal_level = if is_urgent {
-            mean_level.max(tailfold_protocol::knobs::read_knob(12, 0.0))
-        } else {
-            mean_level
-        };
-        let mut remaining_cores = own_cores * (level - goal_level) / level;
+        let mut remaining_cores = own_cores * (level - mean_level) / level;
         // Restores that already take much time show that moves cost more than their estimate.
         let recovery_levels = self.fleet.estimates.values().map(AgentEstimate::get_recovery_level);
         let recovery_level = recovery_levels.sum::<f32>() / self.fleet.estimates.len() as f32;
         let surcharge_s = recovery_level * FULL_RECOVERY_SURCHARGE_S;
-        let price = tailfold_protocol::knobs::read_knob(3, 0.0) / 1e6;
-        let price = if is_urgent {
-            price
-        } else {
-            tailfold_protocol::knobs::read_knob(11, price * 1e6) / 1e6
-        };
-        candidates.retain(|candidate| {
-            candidate.cores * payback_s
-                > candidate.move_s + surcharge_s + price * candidate.size_bytes
-        });
+        candidates.retain(|candidate| candidate.cores * payback_s > candidate.move_s + surcharge_s);
         sort_by_gain(&mut candidates);
 
         let mut moved_cores = 0.0;
@@ -528,14 +486,6 @@ impl Planner {
             }
             planner.get_bucket_mut(candidate).set_agent(target.agent);
             moved_cores += candidate.cores;
-            metrics::counter!(if is_urgent { "tailfold_x_urgent" } else { "tailfold_x_calm" })
-                .increment(1);
-            metrics::counter!(if is_urgent {
-                "tailfold_x_urgent_kb"
-            } else {
-                "tailfold_x_calm_kb"
-            })
-            .increment((candidate.size_bytes / 1e3) as u64);
             candidate.cores
         };
         let mut smallest_skipped: Option<&Candidate> = None;

@@ -232,14 +232,7 @@ impl Lane {
         lane.writes
             .tick(self.replicas.values_mut().any(|replica| replica.get_store().is_backlogged()));
         let config = &lane.info.node.config.replication;
-        lane.round.interval.tick(
-            config
-                .min_proposal_interval
-                .max(Duration::from_micros(tailfold_protocol::knobs::read_knob(6, 0.0) as u64))
-                ..=config.max_proposal_interval.min(Duration::from_micros(
-                    tailfold_protocol::knobs::read_knob(16, 1e6) as u64,
-                )),
-        );
+        lane.round.interval.tick(config.min_proposal_interval..=config.max_proposal_interval);
         let input_rate = lane.round.interval.get_input_rate();
         lane.info.leader_orders.tick(lane.info.now.monotonic, input_rate, &lane.info.map);
         let sending_peers = lane.peers.detect_partial_frames(network);
