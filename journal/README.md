@@ -10,6 +10,7 @@ The figures are those of their time. `bugs/` has one file for each investigated 
 - [The fleet baseline](fleet-baseline.md)
 - [The fleet after deltas and measured placement](fleet-after-deltas.md)
 - [The fleet at full size](full-size.md)
+- [Needless moves and packets in a busy fleet](fleet-churn.md)
 - [Scaling](scaling.md)
 - [The tail under mixed traffic](mixed-traffic.md)
 - [The random profile](random-profile.md)

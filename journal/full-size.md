@@ -123,7 +123,4 @@ The load was 49% to 50% of the agents' measured capacity, and 44% of their CPU t
 - A rolling restart restores every state at least twice, on a substitute and again on its owner, through the same links.
 - Log nodes that lose CPU time still changed a leader every 3 to 20 s.
 
-## What the events cost without restores
-
-The question is how much of each event's lateness comes from restores, and so what standbys for all states could gain at most. Two clusters of a third of the size run side by side, so that
-they share the hosts' contention: the default, a standby for every state, no early dispatch, and states of 8 bytes.
+[The next runs](fleet-churn.md) asked how much of each event comes from restores, and why the planner moves so much.

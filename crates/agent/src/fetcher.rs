@@ -41,13 +41,13 @@ pub enum Resource {
         app: AppId,
         deployment: DeploymentId,
     },
-    /// `remaining_count` chunks of the snapshot start with this one.
+    /// The chunks with the least `rank` are requested first.
     Chunk {
         app: AppId,
         workload: WorkloadIndex,
         offset: ChunkOffset,
         priority: Priority,
-        remaining_count: usize,
+        rank: u64,
     },
     /// The range of a blob is chosen when the request is sent.
     Table {
@@ -158,11 +158,9 @@ impl Fetcher {
 
     pub fn request_resource(&mut self, resource: Resource) {
         match resource {
-            Resource::Chunk { app, priority, remaining_count, .. } => self
-                .queued
-                .entry((priority, app))
-                .or_default()
-                .push(remaining_count as u64, resource),
+            Resource::Chunk { app, priority, rank, .. } => {
+                self.queued.entry((priority, app)).or_default().push(rank, resource)
+            }
             Resource::Module { .. } | Resource::Table { .. }
                 if self.sent.values().any(|(sent, _)| *sent == resource) => {}
             Resource::Module { app, deployment } => {

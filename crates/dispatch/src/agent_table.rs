@@ -110,7 +110,7 @@ impl AgentTable {
 
     /// Returns the responsive agent that should own `workload`.
     ///
-    /// If the planned owner is unfit and has no substitute, the result is the agent that
+    /// If the planned owner is unfit and has no substitute, the result is the planner's standby, or else the agent that
     /// [`Self::select_successor`] returned for it, so that a standby becomes the owner. The same holds
     /// while it is still loading its modules, if that successor is not.
     pub fn select_owner(&self, workload: WorkloadIndex, app: AppId) -> Option<LinkIndex> {
@@ -127,7 +127,10 @@ impl AgentTable {
             link.status.is_healthy() && !link.channel.is_starting
         };
         let substitute = find_agent(planned.and_then(|planned| planned.substitute));
-        if let Some(index) = substitute.filter(is_ready).or(first.filter(is_ready)) {
+        let find_standby = || find_agent(planned?.standby).filter(is_ready);
+        if let Some(index) =
+            substitute.filter(is_ready).or(first.filter(is_ready)).or_else(find_standby)
+        {
             return Some(index);
         }
         let successor = self.select_successor(workload, first);
@@ -142,6 +145,19 @@ impl AgentTable {
     pub fn find_inherited_owner(&self, workload: WorkloadIndex, app: AppId) -> Option<LinkIndex> {
         let agent = self.planner.find_owner(app, workload)?.inherited?;
         self.find_link(|link| link.node == agent && link.status.is_healthy())
+    }
+
+    /// Returns the healthy agent in another zone than `owner` that has had a standby in the bucket of `workload`.
+    pub fn find_planned_standby(
+        &self,
+        (app, workload): (AppId, WorkloadIndex),
+        owner: LinkIndex,
+    ) -> Option<LinkIndex> {
+        let agent = self.planner.find_owner(app, workload)?.standby?;
+        let owner_zone = &self.get_link(owner).zone;
+        self.find_link(|link| {
+            link.node == agent && link.status.is_healthy() && link.zone != *owner_zone
+        })
     }
 
     /// Returns the best responsive agent other than `owner`, in another zone if there is one.

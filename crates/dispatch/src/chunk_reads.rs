@@ -1,7 +1,7 @@
 //! Answers agents' requests for snapshot chunks.
 //!
 //! A chunk never changes, so no read barrier is needed. The chunks that an input waits for are read at once,
-//! those of small snapshots first. All others are bulk traffic, and wait for the node's budget.
+//! those with the most waiting inputs for their size first. All others are bulk traffic, and wait for the node's budget.
 
 use std::collections::{BTreeMap, VecDeque};
 
@@ -19,7 +19,11 @@ use tailfold_service::{Context, Requester, StoreReader};
 use tailfold_shard_state::ShardState;
 use tailfold_storage::{GroupStore, Query, ReadResult};
 
-use crate::{Dispatcher, restore_sender::RestoreSender, router::Router};
+use crate::{
+    Dispatcher,
+    restore_sender::{RestoreSender, rank_workload},
+    router::Router,
+};
 
 const MAX_PENDING_REQUESTS: usize = 16_384;
 /// Bounds the chunks that are being read or wait for the window, and so precede the next request.
@@ -76,8 +80,9 @@ impl Dispatcher {
         request: ChunkRequest,
     ) -> Result<(), Error> {
         let ChunkReader { ready, bulk_queues, .. } = &mut self.chunk_reader;
-        let workload = (state.get_workload(request.workload))
-            .ok_or_else(|| Error::NotFound(format!("chunk {}", request.offset)))?;
+        if state.get_workload(request.workload).is_none() {
+            return Err(Error::NotFound(format!("chunk {}", request.offset)));
+        }
         let bulk_count: usize = bulk_queues.values().map(|queue| queue.requests.len()).sum();
         if ready.len() + bulk_count >= MAX_PENDING_REQUESTS {
             return Err(Error::Overloaded(format!(
@@ -85,7 +90,7 @@ impl Dispatcher {
             )));
         }
         match request.is_live(state, &self.router) {
-            true => request.push_ready(ready, workload.snapshots.latest_size_bytes),
+            true => request.push_live(ready, state),
             false => bulk_queues
                 .entry(request.requester.connection)
                 .or_default()
@@ -99,6 +104,11 @@ impl Dispatcher {
 impl ChunkRequest {
     fn push_ready(self, ready: &mut ShortestFirstQueue<(u64, Self)>, rank: u64) {
         ready.push(rank, (rank, self));
+    }
+
+    fn push_live(self, ready: &mut ShortestFirstQueue<(u64, Self)>, state: &ShardState) {
+        let rank = rank_workload(&state.workloads[self.workload]);
+        self.push_ready(ready, rank);
     }
 
     /// Returns whether the agent owns the workload, or is about to take over from an owner that lags.
@@ -166,8 +176,7 @@ impl ChunkReader {
                 requests.iter().position(|request| request.is_live(state, router))
                 && let Some(request) = requests.remove(index)
             {
-                let rank = state.workloads[request.workload].snapshots.latest_size_bytes;
-                request.push_ready(&mut self.ready, rank);
+                request.push_live(&mut self.ready, state);
             }
             while !requests.is_empty() {
                 let size_bytes = MAX_CHUNK_BYTES as u64;

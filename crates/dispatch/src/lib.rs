@@ -322,7 +322,7 @@ impl Dispatcher {
         let (agent, planner) = (link.node, &mut self.router.agent_table.planner);
         self.router.agent_table.version += u32::from(was_starting != report.is_starting);
         if report.load.is_some_and(|load| planner.record_load(now, agent, load))
-            | report.usage.as_ref().is_some_and(|usage| planner.record_usage(agent, usage))
+            | report.usage.as_ref().is_some_and(|usage| planner.record_usage(usage))
         {
             self.request_plan(now);
         }
@@ -339,16 +339,9 @@ impl Dispatcher {
             let channel = &mut self.router.agent_table.get_link_mut(index).channel;
             match notice {
                 Notice::Ready(workload) => {
-                    self.router.update_route(shard.state, workload, |route| {
-                        if let Some(feed) = route.find_feed(index) {
-                            feed.is_ready |= !feed.is_stale;
-                        }
-                    })
+                    self.router.record_ready_feed(shard.state, workload, index)
                 }
                 Notice::StandbyNeeded(workload) => {
-                    if let Some(Workload { app, .. }) = shard.state.get_workload(workload) {
-                        self.router.agent_table.planner.record_standby(*app, workload);
-                    }
                     self.router.update_route(shard.state, workload, |route| {
                         route.is_slow_to_restore = true
                     });

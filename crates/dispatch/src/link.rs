@@ -28,6 +28,9 @@ const MAX_PIGGYBACK_DELAY: Duration = Duration::from_millis(20);
 /// An agent's reports are deferred once this many more of its answers have lacked immediate steps than
 /// have had some.
 const DEFERRAL_ANSWER_COUNT: u8 = 16;
+/// A deferred agent has one feed and one report in this time, or in a longer round. Its inputs are spread over so many
+/// agents that each would otherwise cost two frames of its own. It is a multiple of each shorter round.
+const MIN_DEFERRED_INTERVAL: Duration = Duration::from_micros(8192);
 const MIN_REDIAL_DELAY: Duration = Duration::from_millis(50);
 const MAX_REDIAL_DELAY: Duration = Duration::from_secs(1);
 
@@ -75,10 +78,11 @@ pub(crate) struct Channel {
     /// Rises with each answer without immediate steps, up to `DEFERRAL_ANSWER_COUNT`, and otherwise falls.
     empty_answer_count: u8,
     /// Whether the agent folds in jobs, as for expensive inputs. No round then waits for its steps. It
-    /// sends one report in each round, which is read at the start of the next.
+    /// gets one feed and sends one report in each `report_interval`, and a report is read at the next round.
     is_deferred: bool,
     /// The last [`AgentMessage::ReportInterval`].
     report_interval: Duration,
+    flushed_at: MonotonicTime,
     /// One bit for each of the last eight ticks with an answer, set if it was slow. Bit 0 is the latest.
     pub slow_ticks: u8,
     pub saturated_apps: Vec<AppId>,
@@ -237,8 +241,8 @@ impl Channel {
                     false => DEFERRAL_ANSWER_COUNT.min(self.empty_answer_count + 1),
                 }
             }
-            // A restore takes many round trips.
-            AgentMessage::HistoryRequest { .. } => 0,
+            // An input waits for this restore, which takes many round trips.
+            AgentMessage::HistoryRequest { is_bulk: false, .. } => 0,
             _ => return,
         };
         let threshold = if self.is_deferred { 1 } else { DEFERRAL_ANSWER_COUNT };
@@ -300,15 +304,21 @@ impl Channel {
     pub fn schedule_flush(&mut self, now: MonotonicTime) -> Option<MonotonicTime> {
         if self.outbox.is_empty() {
             None
-        } else if self.urgency > Urgency::Piggyback {
-            Some(now)
-        } else {
+        } else if self.urgency == Urgency::Piggyback {
             Some(*self.piggyback_deadline.get_or_insert(now + MAX_PIGGYBACK_DELAY))
+        } else if self.is_deferred && !self.report_interval.is_zero() && self.flushed_at < now {
+            // The inputs that the same poll proposes still join the feed.
+            Some(now.max(self.flushed_at.get_next_multiple(self.report_interval)))
+        } else {
+            Some(now)
         }
     }
 
     pub fn flush_outbox(&mut self, context: &mut Context<'_>, committed_time: Timestamp) {
-        let interval = context.consensus.get_proposal_interval() * u32::from(self.is_deferred);
+        let round = context.consensus.get_proposal_interval();
+        let is_paced = self.is_deferred && !round.is_zero();
+        let interval = round.max(MIN_DEFERRED_INTERVAL) * u32::from(is_paced);
+        self.flushed_at = context.now.monotonic;
         if std::mem::replace(&mut self.report_interval, interval) != interval {
             self.send_message(context, AgentMessage::ReportInterval(interval));
         }
@@ -378,6 +388,23 @@ mod tests {
     use tailfold_protocol::{InputOffset, agent::Report, machine::Target};
 
     use super::*;
+
+    #[test]
+    fn a_deferred_agent_gets_one_feed_in_each_interval() {
+        let (flushed_at, report_interval) = (MonotonicTime(8200), MIN_DEFERRED_INTERVAL);
+        let mut channel = Channel { flushed_at, report_interval, ..Channel::default() };
+        channel.push_item(&FeedItem::CommittedThrough(Timestamp(1)), Urgency::NeedsAnswer);
+        for (is_deferred, now_us, expected_us) in [
+            (true, 8200, 8200),
+            (true, 12_288, 16_384),
+            (true, 17_000, 17_000),
+            (false, 12_288, 12_288),
+        ] {
+            channel.is_deferred = is_deferred;
+            let flush_at = channel.schedule_flush(MonotonicTime(now_us));
+            assert_eq!(flush_at, Some(MonotonicTime(expected_us)), "now_us={now_us}");
+        }
+    }
 
     /// Records the changes of deferral.
     struct Deferrals(FormatVersion, Vec<bool>);

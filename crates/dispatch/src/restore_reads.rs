@@ -18,7 +18,7 @@ use tailfold_service::{Context, StoreReader};
 use tailfold_shard_state::{ShardState, Workload};
 use tailfold_storage::{GroupStore, Query, ReadPlan, ReadResult};
 
-use crate::restore_sender::RestoreSender;
+use crate::restore_sender::{RestoreSender, rank_workload};
 
 /// The chunks of a larger snapshot are read on the agent's bulk connection.
 const MAX_INLINE_SNAPSHOT_BYTES: u64 = 128 << 10;
@@ -49,7 +49,7 @@ struct PendingRead {
     needs_snapshot: bool,
     /// The offset of the latest snapshot. Earlier inputs can be in an unreachable archive.
     snapshot_offset: InputOffset,
-    snapshot_bytes: u64,
+    rank: u64,
     next_offset: InputOffset,
     /// The ends of the deltas that remain to be read lie after its start and at or before its end.
     delta_range: Range<InputOffset>,
@@ -113,10 +113,10 @@ impl RestoreReader {
         let read = PendingRead {
             delta_range,
             app: workload.app,
+            rank: if request.is_bulk { u64::MAX } else { rank_workload(workload) },
             request,
             needs_snapshot,
             snapshot_offset: snapshots.latest_offset,
-            snapshot_bytes: snapshots.latest_size_bytes,
             next_offset,
             restore_data: Box::new(RestoreData { snapshot, deltas, ..RestoreData::default() }),
         };
@@ -169,11 +169,10 @@ impl RestoreReader {
     }
 
     fn send_restore_data(&mut self, context: &mut Context<'_>, read: PendingRead) {
-        let PendingRead { request, restore_data, snapshot_bytes, .. } = read;
+        let PendingRead { request, restore_data, rank, .. } = read;
         let size_bytes = restore_data.chunks.iter().map(|chunk| chunk.len()).sum::<usize>()
             + restore_data.deltas.as_ref().map_or(0, DeltaBatch::get_size_bytes)
             + restore_data.inputs.get_size_bytes();
-        let rank = if request.is_bulk { u64::MAX } else { snapshot_bytes };
         let message =
             AgentMessage::History { workload: request.workload, result: Ok(restore_data) };
         let message = Message::Agent { shard: context.group, message };

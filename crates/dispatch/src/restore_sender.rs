@@ -1,14 +1,17 @@
 //! Sends chunks and long histories to agents within one window of unacknowledged bytes for the whole node.
 //!
-//! After a zone is lost, hundreds of agents restore at once. Their answers wait here, where the smallest
-//! state can go first, and not in the network, where they would delay the node's commits and heartbeats.
+//! After a zone is lost, hundreds of agents restore at once. Their answers wait here, where the most
+//! urgent state can go first, and not in the network, where they would delay the node's commits and heartbeats.
 
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use tailfold_protocol::{
-    ConnectionId, MonotonicTime, message::Message, shortest_first::ShortestFirstQueue,
+    ConnectionId, MonotonicTime,
+    message::Message,
+    shortest_first::{ShortestFirstQueue, rank_restore},
 };
 use tailfold_service::Context;
+use tailfold_shard_state::Workload;
 use tailfold_storage::GroupStore;
 
 /// It queues for 10 ms at 200 MB/s, and carries 1 GB/s at a round trip of 2 ms.
@@ -40,6 +43,11 @@ pub(crate) struct RestoreSender {
     next_measurement_at: MonotonicTime,
     /// Held while answers wait or may be unacknowledged.
     window_share: Option<Arc<()>>,
+}
+
+/// Returns the rank of the answers for a restore that inputs wait for.
+pub(crate) fn rank_workload(workload: &Workload) -> u64 {
+    rank_restore(workload.snapshots.latest_size_bytes, workload.count_runnable_inputs())
 }
 
 fn count_chunk(message: &Message) -> usize {

@@ -241,7 +241,9 @@ impl Route {
         let requires_standby = policy.requires_standby(self.is_slow_to_restore);
         let successor = (has_second_owner || requires_standby)
             .then(|| {
-                let kept = self.find_standby(agent_table, intended).filter(|_| !has_second_owner);
+                let kept = (self.find_standby(agent_table, intended))
+                    .or_else(|| agent_table.find_planned_standby((app, index), intended))
+                    .filter(|_| !has_second_owner);
                 kept.or_else(|| agent_table.select_successor(index, Some(intended)))
             })
             .flatten();

@@ -89,6 +89,22 @@ impl Router {
         }
     }
 
+    /// Handles the notice that the agent of `link` has caught up with the workload.
+    pub fn record_ready_feed(&mut self, state: &ShardState, index: WorkloadIndex, link: LinkIndex) {
+        let mut is_standby = false;
+        self.update_route(state, index, |route| {
+            let is_slow_to_restore = route.is_slow_to_restore;
+            if let Some(feed) = route.find_feed(link) {
+                feed.is_ready |= !feed.is_stale;
+                is_standby = is_slow_to_restore && feed.is_ready && !feed.role.is_owner;
+            }
+        });
+        if is_standby {
+            let agent = self.agent_table.get_link(link).node;
+            self.agent_table.planner.record_standby(state.workloads[index].app, index, agent);
+        }
+    }
+
     /// Updates the workload's assignments, and sends `input` unless it was sent before its commit.
     #[inline]
     fn push_input(&mut self, index: WorkloadIndex, workload: &Workload, input: &InputRecord<'_>) {

@@ -27,9 +27,8 @@ impl Dispatcher {
         if is_tick {
             detect_slow_agents(context, &mut self.router.agent_table);
             // While restores wait for this node, a second owner would only add another.
-            if !self.has_waiting_restores() {
-                self.sweeper.refill_hedge_budget(&self.router);
-            }
+            let policy = self.router.agent_table.config.takeover_policy;
+            self.sweeper.reset_hedge_budget(policy.is_hedging() && !self.has_waiting_restores());
         }
         self.router.set_time(now);
         let is_changed = self.router.agent_table.update_statuses(now);

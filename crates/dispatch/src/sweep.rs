@@ -41,8 +41,7 @@ pub(crate) struct Sweeper {
 
 impl Sweeper {
     /// Follows the time and not the sweeps, because an overload makes those frequent.
-    pub fn refill_hedge_budget(&mut self, router: &Router) {
-        let can_hedge = router.agent_table.config.takeover_policy.is_hedging();
+    pub fn reset_hedge_budget(&mut self, can_hedge: bool) {
         self.hedge_budget = if can_hedge { MAX_STALL_HEDGES_PER_TICK } else { 0 };
     }
 

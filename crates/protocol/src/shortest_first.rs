@@ -5,6 +5,12 @@ use std::collections::{BTreeMap, BTreeSet};
 /// One in this many items is the oldest instead of the smallest.
 const OLDEST_INTERVAL: u64 = 4;
 
+/// Returns the size by which a restore is queued. Bytes for each waiting input minimize the inputs' total delay. A busy
+/// workload must also fold its backlog afterward.
+pub fn rank_restore(size_bytes: u64, waiting_input_count: u64) -> u64 {
+    size_bytes / waiting_input_count.max(1)
+}
+
 pub struct ShortestFirstQueue<T> {
     /// By sequence number, with the size.
     items: BTreeMap<u64, (u64, T)>,

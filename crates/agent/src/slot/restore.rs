@@ -136,6 +136,10 @@ impl Slot {
             && (!self.is_idle() || !self.inputs.is_empty() || self.snapshot.is_requested)
     }
 
+    fn count_uncommitted_inputs(&self) -> u64 {
+        self.input_tail.0.saturating_sub(self.committed.offset.0)
+    }
+
     /// Decodes the chunks that have arrived, and creates the instance with the last ones.
     pub(super) fn restore_instance(&mut self, scope: &mut Scope<'_>) -> WakeCondition {
         self.update_standby_suspension(scope);
@@ -146,11 +150,15 @@ impl Slot {
             }
             self.begin_restore(scope, None, Vec::new(), false);
         }
-        let priority = self.get_priority();
+        let (priority, waiting_count) = (self.get_priority(), self.count_uncommitted_inputs());
         let InstanceState::Restoring(restore) = &mut self.instance else {
             return WakeCondition::Event;
         };
-        restore.download.request_chunks(scope.fetcher, (self.app, self.index, priority));
+        restore.download.request_chunks(
+            scope.fetcher,
+            (self.app, self.index, priority),
+            waiting_count,
+        );
         let snapshot = restore.snapshot.as_ref();
         let deployment = snapshot
             .map_or(self.initial_deployment, |snapshot| snapshot.manifest.running_deployment);
@@ -251,9 +259,8 @@ impl Slot {
             restore.take_decoding(program, chunk_count).expect("chunks have a snapshot");
         let job_id = self.submit_job(scope, request, || decode_chunks().map(JobOutput::Decoder));
         restore.decoder = DecoderState::InJob { job_id };
-        restore
-            .download
-            .request_chunks(scope.fetcher, (self.app, self.index, request.flow.priority));
+        let subject = (self.app, self.index, request.flow.priority);
+        restore.download.request_chunks(scope.fetcher, subject, self.count_uncommitted_inputs());
         self.instance = InstanceState::Restoring(restore);
         self.account_bytes(scope);
     }

@@ -558,7 +558,7 @@ impl Fleet {
                         .collect(),
                     ..ShardUsage::default()
                 };
-                leader.is_plan_due |= leader.planner.record_usage(to_node(index), &usage);
+                leader.is_plan_due |= leader.planner.record_usage(&usage);
             }
         }
     }

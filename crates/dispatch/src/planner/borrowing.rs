@@ -13,6 +13,7 @@ use tailfold_protocol::MonotonicTime;
 
 use super::{
     AgentIndex, Planner,
+    agent_estimate::AgentEstimate,
     rebalancing::{Target, compute_mean_level},
 };
 
@@ -27,8 +28,8 @@ const MIN_BORROWED_ROOM: f32 = 0.15;
 const MAX_BORROWED_LEVEL: f32 = 0.8;
 /// It serves at most this many shards more than a home agent does.
 const MAX_EXTRA_SHARD_COUNT: f32 = 3.0;
-/// A shard returns an agent if its other agents would stay below this level, or below that agent's, for
-/// [`RETURN_DELAY`].
+/// A shard returns an agent if its other agents would stay below this settled level for [`RETURN_DELAY`], or
+/// less than half of [`MIN_BORROWED_ROOM`] above that agent's.
 const RETURN_LEVEL: f32 = 0.72;
 const RETURN_DELAY: Duration = Duration::from_secs(4);
 /// The share of an unknown agent that is expected to be free.
@@ -65,14 +66,19 @@ impl Planner {
         targets
     }
 
+    /// Returns the settled demand of `targets` and their capacity.
+    fn sum_settled_cores(&self, targets: &[Target]) -> (f32, f32) {
+        targets.iter().fold((0.0, 0.0), |(cores, capacity_cores), target| {
+            let level = self.fleet.estimates[&target.agent].get_settled_level();
+            (cores + level * target.capacity_cores, capacity_cores + target.capacity_cores)
+        })
+    }
+
     /// Returns the mean level of `members`.
     fn compute_shard_level(&self, members: &[Target]) -> f32 {
         let recent_level = compute_mean_level(members);
-        let list_estimates = || members.iter().map(|member| &self.fleet.estimates[&member.agent]);
-        let cores =
-            list_estimates().map(|item| item.get_settled_level() * item.get_capacity_cores());
-        let capacity_cores: f32 = list_estimates().map(|item| item.get_capacity_cores()).sum();
-        let settled_level = cores.sum::<f32>() / capacity_cores;
+        let (settled_cores, capacity_cores) = self.sum_settled_cores(members);
+        let settled_level = settled_cores / capacity_cores;
         match recent_level > OVERLOAD_LEVEL || members.len() < MIN_AVERAGING_COUNT {
             true => recent_level,
             false => recent_level.min(settled_level),
@@ -129,10 +135,12 @@ impl Planner {
         let loan = loans.into_iter().min_by(|first, second| first.1.total_cmp(&second.1));
         let mut targets = self.list_members(false);
         let agent = loan.and_then(|(agent, cores)| {
-            let lender = targets.extract_if(.., |target| target.agent == agent).next();
-            let capacity_cores: f32 = targets.iter().map(|target| target.capacity_cores).sum();
-            let max_level = RETURN_LEVEL.max(lender.map_or(0.0, |lender| lender.level));
-            (cores < (max_level - compute_mean_level(&targets)) * capacity_cores).then_some(agent)
+            targets.retain(|target| target.agent != agent);
+            let (settled_cores, capacity_cores) = self.sum_settled_cores(&targets);
+            let lender_level =
+                self.fleet.estimates.get(&agent).map(AgentEstimate::get_settled_level);
+            let max_level = RETURN_LEVEL.max(lender_level.unwrap_or(0.0) + MIN_BORROWED_ROOM / 2.0);
+            (settled_cores + cores < max_level * capacity_cores).then_some(agent)
         });
         let since = &mut self.borrower.returnable_since;
         *since = agent.map(|_| since.unwrap_or(now));

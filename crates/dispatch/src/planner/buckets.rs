@@ -29,8 +29,8 @@ pub(super) struct Bucket {
     pub substitute: Option<AgentIndex>,
     /// Ran the bucket under the previous leader, and may still have its instances.
     pub inherited_agent: Option<AgentIndex>,
-    /// Whether a workload has a standby, which is then its best substitute.
-    pub has_standby: bool,
+    /// The last agent that became the ready standby of one of its workloads, and so its best substitute.
+    pub standby: Option<AgentIndex>,
     /// The size of the last workload that was reported, or 0.
     pub workload_bytes: u32,
     /// When its last move is expected to have ended.
@@ -73,7 +73,8 @@ impl BucketTable {
         let create_bucket = |(owner, index): (&AgentIndex, u16)| {
             let substitute = stored.substitutes.get(&index).copied();
             let inherited_agent = substitute.or(Some(*owner));
-            Bucket { owner: *owner, substitute, inherited_agent, ..Bucket::default() }
+            let standby = stored.standbys.get(&index).copied();
+            Bucket { owner: *owner, substitute, inherited_agent, standby, ..Bucket::default() }
         };
         let buckets: Vec<_> = stored.owners.iter().zip(0..=u16::MAX).map(create_bucket).collect();
         (buckets.len().is_power_of_two())
@@ -81,12 +82,14 @@ impl BucketTable {
     }
 
     pub fn build_stored(&self) -> OwnerTable {
-        let substitutes = self.buckets.iter().zip(0..=u16::MAX);
+        let collect_agents = |get_agent: fn(&Bucket) -> Option<AgentIndex>| {
+            let buckets = self.buckets.iter().zip(0..=u16::MAX);
+            buckets.filter_map(|(bucket, index)| Some((index, get_agent(bucket)?))).collect()
+        };
         OwnerTable {
             owners: self.buckets.iter().map(|bucket| bucket.owner).collect(),
-            substitutes: substitutes
-                .filter_map(|(bucket, index)| Some((index, bucket.substitute?)))
-                .collect(),
+            substitutes: collect_agents(|bucket| bucket.substitute),
+            standbys: collect_agents(|bucket| bucket.standby),
             is_expensive: self.is_expensive,
         }
     }
@@ -98,12 +101,10 @@ impl BucketTable {
         ((u64::from(hash) * self.buckets.len() as u64) >> 32) as usize
     }
 
-    pub fn record_usage(&mut self, usage: &WorkloadUsage) -> &mut Bucket {
+    pub fn record_usage(&mut self, usage: &WorkloadUsage) {
         let index = self.locate_bucket(usage.workload);
         self.demand.record_usage(index, usage.usage);
-        let bucket = &mut self.buckets[index];
-        bucket.workload_bytes = usage.memory_bytes.try_into().unwrap_or(u32::MAX);
-        bucket
+        self.buckets[index].workload_bytes = usage.memory_bytes.try_into().unwrap_or(u32::MAX);
     }
 
     /// Splits the buckets until they suffice for `workload_count`, which restarts the estimates.

@@ -20,6 +20,8 @@ mod buckets;
 mod demand;
 mod memory;
 mod rebalancing;
+#[cfg(test)]
+mod tests;
 mod width;
 
 use std::{
@@ -78,6 +80,8 @@ pub struct WorkloadOwner {
     pub substitute: Option<NodeId>,
     /// Has the workload's instance, unless this leader has assigned it elsewhere.
     pub inherited: Option<NodeId>,
+    /// Has had a standby of a workload in the same bucket, possibly under an earlier leader.
+    pub standby: Option<NodeId>,
 }
 
 #[derive(Default)]
@@ -205,6 +209,7 @@ impl Planner {
             owner: to_node(bucket.owner),
             substitute: bucket.substitute.map(to_node),
             inherited: bucket.inherited_agent.filter(|_| self.has_inherited_instances).map(to_node),
+            standby: bucket.standby.map(to_node),
         })
     }
 
@@ -235,10 +240,13 @@ impl Planner {
         }
     }
 
-    pub fn record_standby(&mut self, app: AppId, workload: WorkloadIndex) {
-        if let Some(table) = self.find_table_mut(app) {
-            let index = table.locate_bucket(workload);
-            table.buckets[index].has_standby = true;
+    /// Records that `agent` has the state of `workload` and follows its owner.
+    pub fn record_standby(&mut self, app: AppId, workload: WorkloadIndex, agent: NodeId) {
+        let Some(table) = self.find_table_mut(app) else { return };
+        let index = table.locate_bucket(workload);
+        let bucket = &mut table.buckets[index];
+        if bucket.get_agent() != agent.index {
+            self.has_unplanned_changes |= bucket.standby.replace(agent.index) != Some(agent.index);
         }
     }
 
@@ -276,7 +284,7 @@ impl Planner {
 
     /// Returns whether an application has become expensive, so that [`Self::plan_placement`] is due.
     /// Ignores the applications that no plan has seen.
-    pub fn record_usage(&mut self, agent: NodeId, usage: &ShardUsage) -> bool {
+    pub fn record_usage(&mut self, usage: &ShardUsage) -> bool {
         let mut is_plan_due = false;
         for (app, usage) in &usage.applications {
             let Some(application) = self.applications.get_mut(app.0 as usize) else { continue };
@@ -290,16 +298,7 @@ impl Planner {
             };
             application.workload_bytes +=
                 (usage.memory_bytes as f32 - application.workload_bytes) / 16.0;
-            let Some(table) = &mut application.table else { continue };
-            let bucket = table.record_usage(usage);
-            // A standby has taken over, and its bucket can be rebalanced from there.
-            if bucket.substitute.is_none()
-                && bucket.has_standby
-                && !self.fleet.is_fit(bucket.owner)
-                && self.fleet.is_fit(agent.index)
-            {
-                (bucket.substitute, self.has_unplanned_changes) = (Some(agent.index), true);
-            }
+            application.table.iter_mut().for_each(|table| table.record_usage(usage));
         }
         is_plan_due
     }

@@ -27,6 +27,9 @@ const RETURN_HORIZON_S: f32 = 10.0;
 const FULL_RECOVERY_SURCHARGE_S: f32 = 0.2;
 const WORKLOAD_MOVE_S: f32 = 0.001;
 const MOVED_BYTES_PER_S: f32 = 400e6;
+/// A state also crosses its leader's link, which every commit of that node shares. That counts like this much
+/// CPU time, unless the bucket moves to its standby.
+const LINK_PRICE_S_PER_BYTE: f32 = 0.05 / 1e6;
 /// A longer restore runs at a low priority, so it takes little from the new agent's inputs. It gets about
 /// [`RESTORE_CPU_SHARE`], and the agent receives no second one meanwhile.
 const LONG_MOVE_S: f32 = 0.04;
@@ -82,6 +85,21 @@ impl Random {
             weight > 0.0 && remainder <= 0.0
         })
     }
+
+    /// Like [`Self::draw_target`], but returns the standby of `candidate` if that has any weight.
+    fn select_target<'a>(
+        &mut self,
+        targets: &'a mut [Target],
+        candidate: &Candidate,
+        get_weight: impl Fn(&Target) -> f32,
+    ) -> Option<&'a mut Target> {
+        let is_standby =
+            |target: &Target| Some(target.agent) == candidate.standby && get_weight(target) > 0.0;
+        match targets.iter().position(is_standby) {
+            Some(index) => Some(&mut targets[index]),
+            None => self.draw_target(targets, get_weight),
+        }
+    }
 }
 
 /// An agent that can take buckets, during one plan.
@@ -132,6 +150,8 @@ pub(super) struct Candidate {
     move_probability: f32,
     /// What the move adds to the new agent at first.
     move_cores: f32,
+    /// Needs no restore.
+    standby: Option<AgentIndex>,
 }
 
 fn sort_by_gain(candidates: &mut [Candidate]) {
@@ -234,6 +254,7 @@ impl Application {
                         move_s,
                         move_probability,
                         move_cores,
+                        standby: bucket.standby,
                     },
                 )
             },
@@ -297,7 +318,10 @@ impl Planner {
                 let room = 1.0 - target.level - candidate.cores / target.capacity_cores / 2.0;
                 room.max(MIN_FORCED_ROOM).powi(2) * target.capacity_cores
             };
-            let Some(target) = self.random.draw_target(&mut targets, get_weight) else { continue };
+            let Some(target) = self.random.select_target(&mut targets, candidate, get_weight)
+            else {
+                continue;
+            };
             target.add_bucket(&mut self.fleet, candidate, candidate.cores, f32::MAX);
             assign_agent(self.get_bucket_mut(candidate), target.agent);
         }
@@ -323,7 +347,7 @@ impl Planner {
         }
         let mut candidates = self.list_buckets(|bucket| bucket.substitute.is_some());
         sort_by_gain(&mut candidates);
-        let mut has_changes = false;
+        let (mut has_changes, can_restore) = (false, is_round && !self.has_waiting_restores);
         for candidate in candidates {
             let (bucket, fleet) = (*self.get_bucket_mut(&candidate), &mut self.fleet);
             let owner = bucket.owner;
@@ -335,7 +359,7 @@ impl Planner {
             {
                 fleet.add_demand(owner, candidate.cores);
                 owner
-            } else if is_round && fleet.admit_return(now, owner, &candidate) {
+            } else if can_restore && fleet.admit_return(now, owner, &candidate) {
                 owner
             } else {
                 continue;
@@ -351,9 +375,14 @@ impl Planner {
         if self.used_agents.iter().all(|agent| self.fleet.is_fit(*agent)) {
             return false;
         }
+        let is_left_to_standby = |bucket: &Bucket| {
+            // A new leader can still be waiting for that agent's first report.
+            bucket.standby.is_some_and(|agent| {
+                self.fleet.is_fit(agent) && !self.fleet.estimates.contains_key(&agent)
+            })
+        };
         let candidates = self.list_buckets(|bucket| {
-            let is_left_to_standby = bucket.has_standby && bucket.substitute.is_none();
-            !is_left_to_standby && !self.fleet.is_fit(bucket.get_agent())
+            !self.fleet.is_fit(bucket.get_agent()) && !is_left_to_standby(bucket)
         });
         let mut targets = self.fleet.list_targets(true);
         self.retain_usable_targets(&mut targets);
@@ -432,12 +461,21 @@ impl Planner {
         let gap = compute_level_gap(mean_level);
         targets.retain(|target| target.agent != agent);
         // The agent's other leaders move the same fraction of their buckets.
-        let mut remaining_cores = own_cores * (level - mean_level) / level;
+        let excess_cores = own_cores * (level - mean_level) / level;
+        let mut remaining_cores = excess_cores;
         // Restores that already take much time show that moves cost more than their estimate.
         let recovery_levels = self.fleet.estimates.values().map(AgentEstimate::get_recovery_level);
         let recovery_level = recovery_levels.sum::<f32>() / self.fleet.estimates.len() as f32;
         let surcharge_s = recovery_level * FULL_RECOVERY_SURCHARGE_S;
-        candidates.retain(|candidate| candidate.cores * payback_s > candidate.move_s + surcharge_s);
+        let repays_restore = |candidate: &Candidate| {
+            let link_s = candidate.size_bytes * LINK_PRICE_S_PER_BYTE;
+            candidate.cores * payback_s > candidate.move_s + link_s + surcharge_s
+        };
+        candidates.retain(|candidate| {
+            repays_restore(candidate)
+                || (candidate.standby.is_some()
+                    && candidate.cores * payback_s > WORKLOAD_MOVE_S + surcharge_s)
+        });
         sort_by_gain(&mut candidates);
 
         let mut moved_cores = 0.0;
@@ -458,14 +496,17 @@ impl Planner {
                     target.level + (candidate.cores + candidate.move_cores) / target.capacity_cores;
                 let is_better = (is_trial || new_level < source_level - gap / 2.0)
                     && (if is_large { target.level } else { new_level }) < MAX_TARGET_LEVEL
-                    && candidate.size_bytes <= target.free_bytes
-                    && (candidate.move_s < LONG_MOVE_S || target.restored_at <= now)
+                    && (Some(target.agent) == candidate.standby
+                        || (repays_restore(candidate)
+                            && candidate.size_bytes <= target.free_bytes
+                            && (candidate.move_s < LONG_MOVE_S || target.restored_at <= now)))
                     && (!is_dominant
                         || target.capacity_cores > capacity_cores * min_capacity_factor);
                 let room = (mean_level - target.level).max(0.0);
                 if is_better { room * target.capacity_cores } else { 0.0 }
             };
-            let Some(target) = planner.random.draw_target(&mut targets, get_weight) else {
+            let Some(target) = planner.random.select_target(&mut targets, candidate, get_weight)
+            else {
                 return 0.0;
             };
             target.add_bucket(
@@ -477,7 +518,7 @@ impl Planner {
             let bucket = planner.get_bucket_mut(candidate);
             bucket.moved_at = now + MIN_STAY;
             bucket.trial_count = if is_dominant { trial_count + u8::from(is_trial) } else { 0 };
-            if candidate.move_s >= LONG_MOVE_S {
+            if candidate.move_s >= LONG_MOVE_S && Some(target.agent) != candidate.standby {
                 let estimate = planner.fleet.estimates.get_mut(&target.agent);
                 let estimate = estimate.expect("a target has an estimate");
                 estimate.add_restore(now, candidate.move_s / RESTORE_CPU_SHARE);
@@ -504,8 +545,7 @@ impl Planner {
         {
             move_bucket(self, candidate);
         }
-        let other_cores =
-            (leader_count - 1.0) * moved_cores.min(own_cores * (level - mean_level) / level);
+        let other_cores = (leader_count - 1.0) * moved_cores.min(excess_cores);
         self.fleet.add_demand(agent, -(moved_cores + other_cores.max(0.0) / 2.0));
         moved_cores > 0.0
     }

@@ -11,7 +11,7 @@ pub const LOAD_SAMPLE_INTERVAL: std::time::Duration = std::time::Duration::from_
 /// The time constant of the moving averages in [`AgentLoad`].
 pub const LOAD_SMOOTHING_TIME: std::time::Duration = std::time::Duration::from_millis(100);
 /// A saturated agent whose waiting inputs need this long reports each sample at once.
-pub const URGENT_QUEUE_DELAY_US: u32 = 10_000;
+pub const URGENT_QUEUE_DELAY_US: u32 = 20_000;
 
 /// The load of one agent, summed over all its shards.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -86,6 +86,8 @@ pub struct OwnerTable {
     pub owners: Vec<u32>,
     /// By bucket: the index of the agent that runs it while its owner is unfit.
     pub substitutes: std::collections::BTreeMap<u16, u32>,
+    /// By bucket: the index of the agent that has a standby of one of its workloads.
+    pub standbys: std::collections::BTreeMap<u16, u32>,
     /// Whether an input costs more than the messages that a further owner needs.
     pub is_expensive: bool,
 }

@@ -3,7 +3,9 @@
 use std::collections::VecDeque;
 
 use bytes::Bytes;
-use tailfold_protocol::{AppId, ChunkOffset, WorkloadIndex};
+use tailfold_protocol::{
+    AppId, ChunkOffset, WorkloadIndex, limits::MAX_CHUNK_BYTES, shortest_first::rank_restore,
+};
 
 use crate::{
     fetcher::{Fetcher, Resource},
@@ -42,6 +44,7 @@ impl Download {
         &mut self,
         fetcher: &mut Fetcher,
         (app, workload, priority): (AppId, WorkloadIndex, Priority),
+        waiting_input_count: u64,
     ) {
         if priority < self.priority {
             self.priority = priority;
@@ -49,14 +52,9 @@ impl Download {
         }
         for index in self.window.len()..self.offsets.len().min(WINDOW_CHUNK_COUNT) {
             let (offset, priority) = (self.offsets[index], self.priority);
-            let remaining_count = self.offsets.len() - index;
-            fetcher.request_resource(Resource::Chunk {
-                app,
-                workload,
-                offset,
-                priority,
-                remaining_count,
-            });
+            let remaining_bytes = (self.offsets.len() - index) * MAX_CHUNK_BYTES;
+            let rank = rank_restore(remaining_bytes as u64, waiting_input_count);
+            fetcher.request_resource(Resource::Chunk { app, workload, offset, priority, rank });
             self.window.push_back(None);
         }
     }
