@@ -13,6 +13,15 @@ The goal was one update a second for 400 days, which is 35 million versions, bes
 | Snapshots of the hidden workload, for trimming | They would need every reader of snapshots to know that workload. A floor is one number |
 | Releasing a version at the audit horizon | A dormant workload's latest snapshot can precede it |
 
+## Figures
+
+These are from a busy machine: a development build, with 3 log nodes, 2 agents, 24 shards and the generator on 4 shared cores.
+
+| Run | Result |
+|---|---|
+| `bench --profile fleet --fault none --rate 300 --table-rows 10000000 --model-size 20MB --table-update-rate 1` | The rows were in effect after 31 s, and the model after 2.4 s. Updates took 36 ms, and at most 86 ms. 99.95% of the inputs were on time. The larger agent peaked at 830 MiB, with about 740 MB of blocks |
+| `bench --rate 100 --table-rows 100000 --table-update-rate 100` | About 1,400 updates in a row added 10 MB of segments to each log node, or 300 bytes for each shard and update. The manifests stayed within 8 KiB |
+
 ## What remains
 
 - An update waits behind a publication that a shard is still staging, because sets are installed in order.

@@ -203,7 +203,7 @@ impl ApplicationTables {
         (*latest_id, self.set.id) = (id, id);
         let mut blobs = BTreeSet::from_iter(self.blocks.values().flatten().copied());
         self.contents.retain(|digest, _| blobs.remove(digest));
-        self.uploads.retain(|_, expiry| *expiry > time);
+        self.uploads.retain(|digest, expiry| *expiry > time && !blobs.contains(digest));
         if is_complete || !self.blobs.list_current().eq(blobs.iter().copied()) {
             self.blobs.replace_current(id, &blobs);
             self.blob_set_id = id;

@@ -184,13 +184,20 @@ impl Simulation {
             Durability,
             "shard {shard} is ahead of the metadata group at {time}"
         );
-        for digest in state.deployments.iter().flatten().map(|deployment| deployment.module_hash) {
+        let table_blobs = state.tables.values().flat_map(|tables| tables.blobs.list_current());
+        for digest in state
+            .deployments
+            .iter()
+            .flatten()
+            .map(|deployment| deployment.module_hash)
+            .chain(table_blobs)
+        {
             let result = store.plan_read(Query::Blob { digest, range: None }).execute();
             let is_stored = matches!(result, Ok(ReadResult::Bytes(Some(_))));
             ensure!(
                 is_stored,
                 Durability,
-                "shard {shard} lacks module {digest} at {time}: {result:?}"
+                "shard {shard} lacks blob {digest} at {time}: {result:?}"
             );
         }
         let keys = self.traffic.keys.iter().enumerate();

@@ -19,12 +19,12 @@ fn list_permitted_roles(method: &str, path: &str) -> &'static [&'static str] {
         (
             "get",
             "inputs" | "query" | "state" | "explain" | "verify" | "export" | "rejections"
-            | "search" | "states" | "admin-log" | "legal-holds",
+            | "search" | "states" | "admin-log" | "legal-holds" | "versions" | "rows",
         ) => &["auditor"],
         (
             "get",
             "apps" | "deployments" | "{key}" | "workloads" | "status" | "load" | "metrics"
-            | "retention",
+            | "retention" | "tables",
         ) => &["producer", "consumer", "auditor"],
         _ => &[],
     }
@@ -34,6 +34,7 @@ fn list_permitted_roles(method: &str, path: &str) -> &'static [&'static str] {
 async fn every_operation_checks_the_token_and_its_role() {
     let mut fixture = Fixture::start().await;
     let time = fixture.append("a").await["timestamp"].as_str().unwrap().to_owned();
+    fixture.send("PUT /v1/apps/echo/tables/rates?key_field=code", "code\nEUR").await.parse_json();
     let states_suffix = format!("/states?time={time}");
     let result_suffix = format!("/result?offset=0&timestamp={time}&wait=50s");
     let mut tokens = vec![("unknown", "tf_unknown".to_owned())];
@@ -50,12 +51,21 @@ async fn every_operation_checks_the_token_and_its_role() {
             .replace("{app}", "echo")
             .replace("{key}", "m1")
             .replace("{name}", "auditor")
+            .replace("{table}/restore", "rates/restore?version=1")
+            .replace("{table}/rows", "rates/rows?key=EUR")
+            .replace("{table}", "rates")
             .replace("/search", "/search?text=a")
             .replace("/result", &result_suffix)
             .replace("echo/legal-holds", "echo/legal-holds?reason=a")
             .replace("/states", &states_suffix);
         for method in operations.as_object().unwrap().keys() {
-            let target = format!("{} {url_path}", method.to_uppercase());
+            let query = match (method.as_str(), path.rsplit('/').next().unwrap()) {
+                ("put", "{table}") => "?format=raw",
+                ("post", "import") => "?key_field=a&time_field=b",
+                ("post", "abandon") => "?file_id=0",
+                _ => "",
+            };
+            let target = format!("{} {url_path}{query}", method.to_uppercase());
             let (http, request) = fixture.build_request(&target).build_split();
             let mut request = request.unwrap();
             request.headers_mut().clear();

@@ -2,7 +2,8 @@
 
 use futures_util::future::join_all;
 use serde_json::{Value, json};
-use tailfold_protocol::Role;
+use tailfold_protocol::{Role, archive::ArchiveConfig};
+use tailfold_transport::NodeConfig;
 
 use super::{
     backup::wait_for_backup,
@@ -219,4 +220,91 @@ async fn takeovers_and_restores_read_the_earlier_versions() {
         [1, 9]
     );
     verify_history(&fixture).await;
+}
+
+#[tokio::test]
+async fn a_backtest_replaces_one_table_and_keeps_the_others() {
+    let fixture = Fixture::start().await;
+    deploy_module(&fixture).await;
+    publish_model(&fixture, b'a').await;
+    for rate in 1..3 {
+        publish_rates(&fixture, &format!("EUR,{rate}\n")).await;
+        assert_eq!(fetch_rate(&fixture, "w", "EUR").await, rate);
+        assert_eq!(call_workload(&fixture, "w", "m").await, "a");
+    }
+    fixture.write_file("fx.wat", MODULE);
+    fixture.write_file("rates.csv", "code,rate\nEUR,2\n");
+    for (option, difference_count) in [("", 0), ("--table rates=rates.csv", 1)] {
+        let reply = fixture.run_command(&format!("backtest fx fx.wat --json {option}"), "").await;
+        let lines = Vec::from_iter(
+            reply.text.lines().map(|line| serde_json::from_str::<Value>(line).unwrap()),
+        );
+        assert!(reply.stderr.contains("compared 4 inputs"), "{reply:?}");
+        let count_lines = |kind| lines.iter().filter(|line| line["type"] == kind).count();
+        assert_eq!(["output", "gap"].map(count_lines), [difference_count, 0], "{reply:?}");
+    }
+}
+
+/// Publishes two models each for `fx`, which has a legal hold, and for `echo`. Returns once a log node has deleted one.
+async fn expire_first_models(archive: Option<ArchiveConfig>) -> Fixture {
+    let mut fixture = Fixture::start_with(|options| options.settings.archive = archive).await;
+    for node in fixture.cluster.list_nodes(Role::Log) {
+        let configure = |config: &mut NodeConfig| {
+            config.set_tuning("replication", "seal_interval", "500ms");
+            config.set_tuning("store", "scrub_interval", "1s");
+        };
+        fixture.cluster.update_config(node, configure).unwrap();
+        fixture.cluster.kill_node(node).unwrap();
+    }
+    fixture.cluster.start_nodes().unwrap();
+    fixture.cluster.wait_until_ready().unwrap();
+    deploy_module(&fixture).await;
+    fixture.run_command("legal-hold add fx w --reason case", "").await.get_text();
+    let blob_directory = fixture.cluster.describe_cluster().nodes[0].data_dir.join("blobs");
+    let count_blobs = || std::fs::read_dir(&blob_directory).unwrap().count();
+    let module_count = count_blobs();
+    for (app, byte) in [("fx", 1), ("fx", 2), ("echo", 3), ("echo", 4)] {
+        let target = format!("PUT /v1/apps/{app}/tables/model?format=raw");
+        fixture.send(&target, vec![byte; 300_000]).await.parse_json();
+        call_workload(&fixture, "w", "m").await;
+    }
+    assert_eq!(count_blobs(), module_count + 4);
+    let body = json!({"audit_horizon": "1s", "confirm_deletion": true});
+    fixture.send("PUT /v1/retention", body.to_string()).await.parse_json();
+    let has_blob_count = async |count| {
+        // A checkpoint follows new entries.
+        fixture.send(&format!("POST {APP}/workloads/w/inputs"), "m").await.parse_json();
+        count_blobs() == module_count + count
+    };
+    wait_until("the first model of echo is deleted", async || has_blob_count(3).await)
+        .await
+        .unwrap();
+    fixture
+}
+
+#[tokio::test]
+#[should_panic(expected = "the archive has the expired blob")]
+async fn a_version_leaves_the_archive_after_the_restore_window() {
+    let directory = tempfile::tempdir().unwrap();
+    let archive = ArchiveConfig {
+        restore_window_seconds: Some(1),
+        ..create_directory_archive(directory.path())
+    };
+    let fixture = expire_first_models(Some(archive)).await;
+    wait_for_backup(&fixture).await;
+    let paths = walkdir::WalkDir::new(directory.path()).into_iter().flatten();
+    let mut contents = paths.filter_map(|entry| std::fs::read(entry.path()).ok());
+    assert!(
+        !contents.any(|content| content.ends_with(&[3; 100_000])),
+        "the archive has the expired blob"
+    );
+}
+
+#[tokio::test]
+async fn a_version_leaves_the_nodes_after_the_horizon_unless_a_hold_keeps_it() {
+    let fixture = expire_first_models(None).await;
+    verify_history(&fixture).await;
+    let explanation =
+        fixture.run_command("explain fx w --from 0 --to 1 --json", "").await.parse_json();
+    assert_eq!(explanation["inputs"][0]["lookups"][0]["version"], 1);
 }
