@@ -28,7 +28,8 @@ def test_deletes_a_workload_and_then_its_application(client: Client) -> None:
     for key in ["a/b", "c"]:
         client.call(app, key, b"x")
     client.delete_workload(app, "a/b")
-    assert client.call(app, "a/b", b"x").rejection == "the workload was deleted"
+    outputs = client.call(app, "a/b", b"x").outputs or []
+    assert [output.rejection for output in outputs] == ["the workload was deleted"]
     assert client.query(app, "c").offset == 1
     client.delete_application(app)
     with pytest.raises(TailfoldError, match="workload_deleted"):

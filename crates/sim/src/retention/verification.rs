@@ -51,6 +51,9 @@ async fn replay_history(
         }
         _ => Workload::new(&load_program(info.initial_deployment)?)?,
     };
+    let passed = instance.get_position().deployment;
+    let passed_count = info.boundaries.partition_point(|boundary| boundary.deployment <= passed);
+    let mut boundaries = info.boundaries[passed_count..].iter().peekable();
     while let from = instance.get_position().next_input_offset
         && from < info.input_tail
         && let ShardResponse::Inputs(batch) =
@@ -61,12 +64,15 @@ async fn replay_history(
             if sent.is_some_and(|sent| sent.data.as_bytes() != input.data) {
                 return Err(format!("{input:?} is not {sent:?}").into());
             }
-            for boundary in
-                info.boundaries.iter().filter(|boundary| boundary.input_offset == input.offset)
-            {
-                instance.replay_migration(&load_program(boundary.deployment)?)?;
+            while instance.get_position().next_input_offset == input.offset {
+                while let Some(boundary) =
+                    boundaries.next_if(|next| instance.is_at_boundary(next, &input))
+                {
+                    instance.replay_migration(&load_program(boundary.deployment)?)?;
+                    instance.adopt_timers(boundary.starts_at, &input);
+                }
+                instance.run_transaction(&input, 0, &mut Vec::new())?;
             }
-            instance.apply_input(&input, 0, &mut Vec::new())?;
         }
     }
     let position = instance.get_position();
