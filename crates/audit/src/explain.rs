@@ -192,6 +192,10 @@ impl Explainer {
             data: Payload(data.to_vec()),
             origin: None,
             cause,
+            author: match transaction.timer {
+                Some(_) => Default::default(),
+                None => crate::AuthorReport::from_input(input),
+            },
             handler_time: transaction.timer.map(|timer| timer.time),
             restored_time: None,
             imported_at: input.cause.get_marks().imported_at,

@@ -18,6 +18,7 @@ use tailfold_runtime::{Runtime, Workload};
 
 use crate::{
     AuditError, Auditor, Period, TableVersionReport, WorkloadVerification,
+    authors::AuthorCounter,
     export_file::{Frame, FrameReader, FrameWriter},
     period::PeriodHistory,
     replay::{PendingMigration, Replay, create_mismatch, get_first_input},
@@ -33,6 +34,7 @@ fn describe_replay(
     [from_time, to_time]: [Option<Timestamp>; 2],
     replay: &mut Replay,
     tables: BTreeSet<TableVersionReport>,
+    authors: AuthorCounter,
 ) -> WorkloadVerification {
     let end = replay.workload.get_position();
     WorkloadVerification {
@@ -49,6 +51,7 @@ fn describe_replay(
         chain_hash: end.chain_hash,
         state_digest: replay.workload.compute_state_digest(),
         tables: tables.into_iter().collect(),
+        tokens: authors.into_summaries(),
     }
 }
 
@@ -130,6 +133,7 @@ impl Auditor {
         frames.extend(snapshot.chunks.into_iter().map(Frame::Chunk));
         let mut writer = write_frames(FrameWriter::new(writer), frames).await?;
 
+        let mut authors = AuthorCounter::default();
         let mut reader = history.create_reader(history.range.clone(), true);
         let mut evidence_writer = EvidenceWriter::default();
         replay.trace_table_reads();
@@ -152,6 +156,7 @@ impl Auditor {
                     }
                     result => result?,
                 };
+            authors.count_inputs(&span.inputs);
             if start.timer_count > 0
                 && get_first_input(&span.inputs)?.offset == start.next_input_offset
             {
@@ -184,7 +189,15 @@ impl Auditor {
         let report = history
             .auditor
             .run_job(move || {
-                Ok(describe_replay(app, key, start, times, &mut replay, evidence_writer.versions))
+                Ok(describe_replay(
+                    app,
+                    key,
+                    start,
+                    times,
+                    &mut replay,
+                    evidence_writer.versions,
+                    authors,
+                ))
             })
             .await?;
         write_frames(writer, vec![Frame::End { position, state_digest: report.state_digest }])
@@ -231,13 +244,17 @@ pub fn verify_export(
     replay.workload.set_key(key.as_str());
     let (mut tables, mut versions) = (Arc::new(ProvenTables::default()), BTreeSet::new());
     replay.workload.set_table_source(tables.clone());
+    let mut authors = AuthorCounter::default();
     loop {
         match reader.read_frame()? {
             Frame::Tables(evidence) => {
                 tables = tables.read_successor(evidence, &mut versions)?.into();
                 replay.workload.set_table_source(tables.clone());
             }
-            Frame::Span(span) if span.outputs.is_some() => replay.replay_span(&span)?,
+            Frame::Span(span) if span.outputs.is_some() => {
+                replay.replay_span(&span)?;
+                authors.count_inputs(&span.inputs);
+            }
             Frame::ClosingTimers { span, end } => {
                 let time = times[1].ok_or_else(|| create_error("the time of the period's end"))?;
                 let output_start = replay.workload.get_position().output_tail;
@@ -249,8 +266,15 @@ pub fn verify_export(
             }
             Frame::End { position, state_digest } => {
                 replay.check_position(&position, "the end of the file")?;
-                let report =
-                    describe_replay(app, key, snapshot.position, times, &mut replay, versions);
+                let report = describe_replay(
+                    app,
+                    key,
+                    snapshot.position,
+                    times,
+                    &mut replay,
+                    versions,
+                    authors,
+                );
                 if report.state_digest != state_digest {
                     return Err(create_mismatch(
                         report.to_offset,

@@ -11,6 +11,7 @@
 
 mod admission;
 mod auditor;
+mod authors;
 mod backtest;
 mod bulk_replay;
 mod deferred_job;
@@ -48,3 +49,4 @@ pub use crate::{
     tables::{LookupReport, TableLoader, TableVersionReport},
     trial::{CandidateFault, OutputDifference},
 };
+pub use authors::{AuthorReport, AuthorSummary};

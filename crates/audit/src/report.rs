@@ -190,6 +190,8 @@ pub struct ExplainedInput {
     pub timestamp: Timestamp,
     #[serde(flatten)]
     pub data: Payload,
+    #[serde(flatten)]
+    pub author: crate::AuthorReport,
     /// Present for a timer or a message.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub cause: Option<CauseReport>,
@@ -286,6 +288,9 @@ pub struct WorkloadVerification {
     /// The versions of tables that the period has read.
     #[serde(skip_serializing_if = "Vec::is_empty")]
     pub tables: Vec<TableVersionReport>,
+    /// The tokens that appended the inputs of an export.
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    pub tokens: Vec<crate::AuthorSummary>,
 }
 
 /// The totals of a verification over all selected workloads.

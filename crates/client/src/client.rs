@@ -8,6 +8,7 @@ use std::{
 
 use tailfold_protocol::{
     AppId, Error, GroupId, NodeId,
+    author::Author,
     cluster::ClusterMap,
     limits::MAX_APPEND_BATCH_BYTES,
     memory::MemoryBudget,
@@ -35,6 +36,7 @@ pub struct Client {
     pub(crate) retry_policy: RetryPolicy,
     pub(crate) idempotency_key: Option<Arc<[u8]>>,
     pub(crate) expected_state: Option<ExpectedState>,
+    pub(crate) author: Option<Author>,
 }
 
 pub(crate) struct Shared {
@@ -121,6 +123,7 @@ impl Client {
             retry_policy: timeout.into(),
             idempotency_key: None,
             expected_state: None,
+            author: None,
         })
     }
 
@@ -155,6 +158,7 @@ impl Client {
                 retry_policy,
                 idempotency_key: None,
                 expected_state: None,
+                author: None,
             },
             core,
         )
@@ -164,6 +168,12 @@ impl Client {
     /// subscriptions keep [`ClientConfig::timeout`].
     pub fn with_timeout(&self, timeout: Duration) -> Self {
         Self { retry_policy: RetryPolicy { timeout, ..self.retry_policy }, ..self.clone() }
+    }
+
+    /// Returns a handle that appends, imports and redrives for `author`. Only a gateway can: the inputs of
+    /// any other client record its own token.
+    pub fn with_author(&self, author: Author) -> Self {
+        Self { author: Some(author), ..self.clone() }
     }
 
     /// Returns a handle whose reads fail at once if they need the archive and it is unavailable.
@@ -228,8 +238,11 @@ impl Client {
     pub fn send_request(
         &self,
         recipient: Recipient,
-        request: Request,
+        mut request: Request,
     ) -> impl Future<Output = Result<Response, Error>> + use<> {
+        if let (Some(author), Request::Shard(request)) = (&self.author, &mut request) {
+            request.set_author(Some(author));
+        }
         let (Recipient::Leader(group) | Recipient::Replica(group, _)) = recipient;
         let (sender, receiver) = oneshot::channel();
         let client = self.clone();

@@ -496,6 +496,7 @@ impl FaultScanner {
             _ => InputOffset(0),
         };
         Redrive {
+            author: None,
             app,
             key,
             inputs,

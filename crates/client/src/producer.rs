@@ -105,7 +105,8 @@ impl Client {
             drop(sender.send(result));
         });
         let app = records.get_first_application();
-        let append = ShardAppend { app, records, record_count, failure_flag, callback };
+        let author = self.author.clone();
+        let append = ShardAppend { app, author, records, record_count, failure_flag, callback };
         self.get_driver(shard)
             .queue_command(move |core, now| core.submit_append(now, shard, append));
         PendingAppend(receiver)

@@ -11,11 +11,12 @@ use axum::{
     http::{header::AUTHORIZATION, request::Parts},
 };
 use tailfold_audit::Auditor;
-use tailfold_client::core::DEFAULT_TIMEOUT;
+use tailfold_client::{Client, core::DEFAULT_TIMEOUT};
 use tailfold_fair_limit::{FairPermit, Requester};
 use tailfold_protocol::{
     AppId, Digest, Error,
     access::{Action, Grant, Scope, Token},
+    author::Author,
     cluster::ClusterMap,
 };
 use tailfold_transport::Clock;
@@ -159,10 +160,15 @@ impl Caller {
         app: &str,
         change_key: crate::idempotency_key::ChangeKey,
         request: axum::extract::Request,
-    ) -> Result<tailfold_client::Client, ApiError> {
+    ) -> Result<Client, ApiError> {
         self.authorize_prefix(Action::Administer, app, "").await?;
         self.refuse_body(request).await?;
         Ok(change_key.bind_client(&self.gateway.client))
+    }
+
+    /// Returns a handle of `client` whose inputs record this caller's token.
+    pub(crate) fn attribute_client(&self, client: &Client) -> Client {
+        client.with_author(Author::new(&self.token_hash, &self.grant.name))
     }
 
     pub(crate) fn get_auditor(&self) -> Auditor {

@@ -13,7 +13,7 @@ use tailfold_protocol::{
 #[serde(deny_unknown_fields)]
 pub struct TokenDefinition {
     pub name: String,
-    /// `admin`, `producer`, `consumer` or `auditor`.
+    /// `admin`, `producer`, `consumer`, `auditor` or `deployer`.
     #[schema(value_type = Option<String>)]
     pub role: Option<TokenRole>,
     /// Any of `append`, `outputs` and `query`.

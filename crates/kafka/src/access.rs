@@ -7,6 +7,7 @@ use tailfold_fair_limit::Requester;
 use tailfold_protocol::{
     AppId, Digest, Error, GroupId,
     access::{Action, Grant, Scope},
+    author::Author,
     cluster::ClusterMap,
 };
 use tailfold_transport::Clock;
@@ -22,6 +23,7 @@ use crate::{
 pub(crate) struct Caller {
     pub broker: Arc<Broker>,
     pub grant: Grant,
+    pub author: Author,
     /// Whether the client is known never to give a sequence of one epoch to other records.
     pub has_stable_sequences: bool,
     /// The version of the connection's `SaslAuthenticate` request, if it had one.
@@ -36,8 +38,15 @@ impl Caller {
         has_stable_sequences: bool,
     ) -> Result<Self, Error> {
         let grant = broker.client.get_cluster_map().find_grant(&token_hash)?.clone();
-        let caller =
-            Self { broker, grant, has_stable_sequences, authentication_version: None, token_hash };
+        let author = Author::new(&token_hash, &grant.name);
+        let caller = Self {
+            broker,
+            grant,
+            author,
+            has_stable_sequences,
+            authentication_version: None,
+            token_hash,
+        };
         caller.check_token().map(|()| caller)
     }
 

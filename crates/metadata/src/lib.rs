@@ -415,7 +415,7 @@ fn authorize_request(
                 app.len(),
                 tailfold_protocol::limits::MAX_NAME_BYTES,
             )?;
-            session.authorize_action(map, Action::Administer, Scope::Application(app))?;
+            session.authorize_action(map, Action::Deploy, Scope::Application(app))?;
         }
         MetadataRequest::Change { actor, change, .. } => {
             let change = change.as_ref();
@@ -448,9 +448,11 @@ fn authorize_request(
                 }
                 Change::Deploy { app, .. }
                 | Change::Promote { app, .. }
-                | Change::SetTable { app, .. }
+                | Change::Rollback { app, .. } => {
+                    session.authorize_action(map, Action::Deploy, Scope::Application(app))?;
+                }
+                Change::SetTable { app, .. }
                 | Change::StoreTableBlob { app, .. }
-                | Change::Rollback { app, .. }
                 | Change::IssueDirective { app, .. }
                 | Change::AddLegalHold { app, .. }
                 | Change::RecordDeletion { app, .. }
@@ -466,7 +468,7 @@ fn authorize_request(
                 for app in options.list_receivers() {
                     session.authorize_action(
                         map,
-                        Action::Append,
+                        Action::Deploy,
                         Scope::Workloads { app, key_prefix: "" },
                     )?;
                 }

@@ -5,8 +5,10 @@ use std::collections::BTreeSet;
 use tailfold_protocol::{
     Digest, Error, Timestamp,
     access::{Action, Grant, NonIdempotentAppends, Scope},
+    author::TokenId,
     cluster::{ClusterMap, TokenTable},
     limits::MAX_KEY_BYTES,
+    version::FormatVersion,
 };
 
 use crate::state::check_name;
@@ -39,9 +41,18 @@ pub fn create_token(
     };
     let is_allowed = *non_idempotent_appends == NonIdempotentAppends::Allowed;
     let option = if is_allowed { ", allow_non_idempotent=true" } else { "" };
+    let id = describe_id(map, &token_hash);
     Ok(format!(
-        "created token {name} with {rights}, app={app}, key_prefix={key_prefix:?}{expiry}{option}"
+        "created token {name} with {rights}, app={app}, key_prefix={key_prefix:?}{expiry}{option}{id}"
     ))
+}
+
+/// Returns the id that inputs record beside the token's name, from format version 5.
+fn describe_id(map: &ClusterMap, token_hash: &Digest) -> String {
+    match map.active_version >= FormatVersion::V5 {
+        true => format!(", token_id={}", TokenId::from_hash(token_hash)),
+        false => String::new(),
+    }
 }
 
 pub fn update_token(

@@ -31,6 +31,8 @@ pub enum TokenRole {
     Producer,
     Consumer,
     Auditor,
+    /// Since format version 5. Its trial runs of a module need the rights of an auditor.
+    Deployer,
 }
 
 /// A right that a token can combine with others instead of having a role.
@@ -64,7 +66,9 @@ pub enum Action {
     Audit,
     /// Read the positions of workloads and the health of the cluster.
     Describe,
-    /// Deploy modules and change the cluster.
+    /// Deploy, promote, roll back and try modules.
+    Deploy,
+    /// Change an application in any other way, or the cluster.
     Administer,
 }
 
@@ -186,7 +190,11 @@ impl Grant {
                 | (_, Action::Describe)
                 | (TokenRole::Producer, Action::Append)
                 | (TokenRole::Consumer, Action::ReadOutputs)
-                | (TokenRole::Auditor, Action::ReadOutputs | Action::Query | Action::Audit)
+                | (
+                    TokenRole::Auditor | TokenRole::Deployer,
+                    Action::ReadOutputs | Action::Query | Action::Audit
+                )
+                | (TokenRole::Deployer, Action::Deploy)
         )
     }
 
@@ -208,7 +216,9 @@ impl Grant {
             Scope::Cluster => self.is_unscoped(),
             // A deployment changes every workload of its application.
             Scope::Application(app) => {
-                covers_app(app) && (action != Action::Administer || self.key_prefix.is_empty())
+                covers_app(app)
+                    && (!matches!(action, Action::Deploy | Action::Administer)
+                        || self.key_prefix.is_empty())
             }
             Scope::Workloads { app, key_prefix } => {
                 covers_app(app) && has_prefix(key_prefix, &self.key_prefix)

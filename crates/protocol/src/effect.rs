@@ -6,6 +6,7 @@ use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
 use crate::{
     InputOffset, Timestamp,
+    author::AuthorMark,
     codec::{DecodeError, decode_prefix, decode_value, encode_into},
 };
 
@@ -88,7 +89,7 @@ impl InputCause<'_> {
 ///
 /// Each present field is encoded as its tag and its value, in the order of the fields.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
-pub struct InputMarks {
+pub struct InputMarks<'a> {
     /// A restored cluster saved the input during its pause. The input precedes the timers that became
     /// due after this time.
     pub restored_time: Option<Timestamp>,
@@ -97,8 +98,10 @@ pub struct InputMarks {
     pub imported_at: Option<Timestamp>,
     /// The version of the application's tables that the input reads.
     pub table_version: Option<u64>,
-    /// The number of the token that appended the input.
-    pub token_number: Option<u32>,
+    /// The token that appended the input, or the original of a redriven one.
+    pub author: Option<AuthorMark<'a>>,
+    /// The token whose redrive appended the input.
+    pub redriven_by: Option<AuthorMark<'a>>,
     /// The workload is deleted. The fold discards its state and its timers, and rejects the input.
     pub is_deleted: bool,
 }
@@ -107,27 +110,30 @@ pub struct InputMarks {
 const RESTORED_TIME_TAG: u8 = 0x7f;
 const IMPORTED_AT_TAG: u8 = 0x7e;
 const TABLE_VERSION_TAG: u8 = 0x7d;
-const TOKEN_NUMBER_TAG: u8 = 0x7c;
+const AUTHOR_TAG: u8 = 0x7c;
+const REDRIVEN_BY_TAG: u8 = 0x7a;
 const DELETED_TAG: u8 = 0x7b;
 
-impl InputMarks {
+impl<'a> InputMarks<'a> {
     #[inline]
     fn encode_into(&self, buffer: &mut Vec<u8>) {
         encode_mark(RESTORED_TIME_TAG, self.restored_time, buffer);
         encode_mark(IMPORTED_AT_TAG, self.imported_at, buffer);
         encode_mark(TABLE_VERSION_TAG, self.table_version, buffer);
-        encode_mark(TOKEN_NUMBER_TAG, self.token_number, buffer);
+        self.author.into_iter().for_each(|author| author.encode_into(AUTHOR_TAG, buffer));
+        self.redriven_by.into_iter().for_each(|author| author.encode_into(REDRIVEN_BY_TAG, buffer));
         encode_mark(DELETED_TAG, self.is_deleted.then_some(()), buffer);
     }
 
     /// Advances `bytes` past the marks at its start.
     #[inline]
-    fn decode_prefix(bytes: &mut &[u8]) -> Self {
+    fn decode_prefix(bytes: &mut &'a [u8]) -> Self {
         Self {
             restored_time: decode_mark(RESTORED_TIME_TAG, bytes),
             imported_at: decode_mark(IMPORTED_AT_TAG, bytes),
             table_version: decode_mark(TABLE_VERSION_TAG, bytes),
-            token_number: decode_mark(TOKEN_NUMBER_TAG, bytes),
+            author: AuthorMark::decode_prefix(AUTHOR_TAG, bytes),
+            redriven_by: AuthorMark::decode_prefix(REDRIVEN_BY_TAG, bytes),
             is_deleted: decode_mark::<()>(DELETED_TAG, bytes).is_some(),
         }
     }
@@ -155,7 +161,7 @@ pub struct EncodedCause<'a>(#[serde(with = "serde_bytes")] pub &'a [u8]);
 
 impl<'a> EncodedCause<'a> {
     /// Exceeds the size with all marks and the longest application name and key.
-    pub const MAX_BYTES: usize = 512;
+    pub const MAX_BYTES: usize = 640;
 
     #[inline]
     pub fn decode(self) -> Result<Option<InputCause<'a>>, DecodeError> {
@@ -165,7 +171,11 @@ impl<'a> EncodedCause<'a> {
 
     /// Returns the cause with `marks` instead of its own. Replaces the content of `buffer`.
     #[inline]
-    pub fn with_marks<'b>(self, marks: &InputMarks, buffer: &'b mut Vec<u8>) -> EncodedCause<'b> {
+    pub fn with_marks<'b>(
+        self,
+        marks: &InputMarks<'_>,
+        buffer: &'b mut Vec<u8>,
+    ) -> EncodedCause<'b> {
         buffer.clear();
         marks.encode_into(buffer);
         buffer.extend_from_slice(self.remove_marks().0);
@@ -179,7 +189,7 @@ impl<'a> EncodedCause<'a> {
     }
 
     #[inline]
-    pub fn get_marks(mut self) -> InputMarks {
+    pub fn get_marks(mut self) -> InputMarks<'a> {
         InputMarks::decode_prefix(&mut self.0)
     }
 
@@ -218,13 +228,15 @@ mod tests {
     fn every_combination_of_marks_decodes_beside_its_cause() {
         let dismissal = InputCause::DismissTimers { end: InputOffset(7) };
         let (encoded, mut buffer) = (encode_value(&dismissal), Vec::new());
-        for bits in 0..32 {
+        let author = crate::author::Author::new(&crate::Digest([0x7c; 32]), "till");
+        for bits in 0..64 {
             let marks = InputMarks {
                 restored_time: (bits & 1 != 0).then_some(Timestamp(5)),
                 imported_at: (bits & 2 != 0).then_some(Timestamp(-6)),
                 table_version: (bits & 4 != 0).then_some(0x7c),
-                token_number: (bits & 8 != 0).then_some(u32::MAX),
-                is_deleted: bits & 16 != 0,
+                author: (bits & 8 != 0).then_some(author.as_mark()),
+                redriven_by: (bits & 16 != 0).then_some(author.as_mark()),
+                is_deleted: bits & 32 != 0,
             };
             let marked = EncodedCause(&encoded).with_marks(&marks, &mut buffer);
             assert_eq!((marked.get_marks(), marked.decode().unwrap()), (marks, Some(dismissal)));

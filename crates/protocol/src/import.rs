@@ -71,6 +71,8 @@ pub struct ImportRequest {
     pub app: AppId,
     pub file: ImportFile,
     pub action: ImportAction,
+    /// The leader replaces it, unless a gateway sent the request.
+    pub author: Option<crate::author::Author>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -3,6 +3,7 @@
 pub mod access;
 pub mod agent;
 pub mod archive;
+pub mod author;
 pub mod backup;
 pub mod blob;
 pub mod bulk;

@@ -38,6 +38,9 @@ pub struct Redrive {
     /// 0.2 rejected is therefore open unless it has a copy, even if a scan has passed it.
     #[serde(default, with = "crate::version::since_v4")]
     pub undismissed_end: InputOffset,
+    /// The leader replaces it, unless a gateway sent the request.
+    #[serde(default, with = "crate::version::since_v5")]
+    pub author: Option<crate::author::Author>,
 }
 
 /// Lets a shard add up the faults that all attempts of one call close.

@@ -10,6 +10,7 @@ use serde::{Deserialize, Serialize};
 use crate::{
     AppId, ChunkOffset, DeploymentId, InputOffset, NodeId, OutputOffset, OutputSequence,
     ProducerId, RequestId, Timestamp, WorkloadIndex,
+    author::{Author, BatchAuthors},
     cluster::Retention,
     deployment::{Boundary, Deployment, MigrationVerdict},
     fault::FaultRange,
@@ -154,6 +155,23 @@ pub enum ShardRequest {
     },
 }
 
+impl ShardRequest {
+    /// Attributes all inputs of the request to `author`.
+    pub fn set_author(&mut self, author: Option<&Author>) {
+        match self {
+            Self::Append(append) => append.authors = BatchAuthors::from_author(author),
+            Self::Redrive(redrive) => redrive.author = author.cloned(),
+            Self::Import(import) => import.author = author.cloned(),
+            Self::KafkaCommand(command) => {
+                if let KafkaCommand::AppendPart(part) = &mut **command {
+                    part.author = author.cloned();
+                }
+            }
+            _ => {}
+        }
+    }
+}
+
 /// A batch of inputs. A retry repeats `producer`, `sequence` and `records` exactly and returns the
 /// original result.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -170,6 +188,9 @@ pub struct Append {
     /// That of `OpenPortableProducer`, or 0. It keeps a gateway's callers out of others' sessions.
     #[serde(default, with = "crate::version::since_v2")]
     pub secret: u64,
+    /// The leader replaces them, unless a gateway sent the request.
+    #[serde(default, with = "crate::version::since_v5")]
+    pub authors: BatchAuthors,
 }
 
 /// The result of an [`Append`].

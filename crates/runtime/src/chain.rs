@@ -12,6 +12,7 @@
 //! | 3, failed migration | deployment digest (32), reason |
 //! | 4, after an input with a cause or effects | length (4), cause, effects; always SHA-256 |
 //! | 5, after a timer | length (4), timer id (8), deadline (8), effects; always SHA-256 |
+//! | 64 or 65, an input with an author and no effects | those of tag 0 or 1, then cause, length of the cause (4). No link 4 follows |
 //!
 //! A timer starts with the link of an input that has its handler's time and no data.
 //!
@@ -27,6 +28,7 @@ use tailfold_protocol::{
 use crate::DueTimer;
 
 const TAG_INDEX: usize = 32;
+const INLINE_CAUSE_FLAG: u8 = 64;
 /// SHA-256 instructions are faster for a short link, and BLAKE3's parallelism for a long one.
 const MAX_SHA256_BYTES: usize = 8192;
 
@@ -56,6 +58,15 @@ pub fn record_rejection(transcript: &mut Vec<u8>, data_end: usize, reason: &str)
     transcript[TAG_INDEX] = Tag::RejectedInput as u8;
     transcript.truncate(data_end);
     transcript.extend_from_slice(reason.as_bytes());
+}
+
+/// Adds `cause` to an input's own link, which saves the second hash.
+#[inline]
+pub fn record_cause(transcript: &mut Vec<u8>, cause: &[u8]) {
+    transcript[TAG_INDEX] |= INLINE_CAUSE_FLAG;
+    transcript.reserve_exact(cause.len() + size_of::<u32>());
+    transcript.extend_from_slice(cause);
+    transcript.extend_from_slice(&(cause.len() as u32).to_le_bytes());
 }
 
 #[inline]

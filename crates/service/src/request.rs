@@ -5,6 +5,7 @@ use std::sync::Arc;
 use tailfold_protocol::{
     AppId, ConnectionId, Error, RequestId, Role, Timestamp,
     access::{Action, Grant, Scope},
+    author::Author,
     cluster::ClusterMap,
     message::{Message, Response},
     shard::ShardResponse,
@@ -65,6 +66,11 @@ impl Session {
         map.find_grant(&self.token_hash.ok_or(Error::Unauthenticated)?).map(Some)
     }
 
+    /// Returns a client's token, or `None` for a node or an unknown token.
+    pub fn find_author(&self, map: &ClusterMap) -> Option<Author> {
+        Some(Author::new(&self.token_hash?, &self.find_grant(map).ok()??.name))
+    }
+
     /// Like [`Self::find_grant`], and fails if the token has expired at `time`. The metadata group
     /// removes an expired token, but it can be unavailable.
     pub fn find_valid_grant<'a>(
@@ -103,7 +109,9 @@ impl Session {
         match self.find_grant(map)? {
             Some(grant) => grant.authorize_action(action, scope),
             None if self.peer.role == Role::Gateway => Ok(()),
-            None if !matches!(action, Action::Append | Action::Administer) => Ok(()),
+            None if !matches!(action, Action::Append | Action::Deploy | Action::Administer) => {
+                Ok(())
+            }
             None => Err(Error::PermissionDenied(format!(
                 "the certificate of {} does not permit {action:?}",
                 self.peer

@@ -6,6 +6,7 @@
 mod admission;
 mod agent_commands;
 mod answers;
+mod attribution;
 mod backlog_digests;
 mod batch_waits;
 mod branch_start;

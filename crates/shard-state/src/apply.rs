@@ -6,6 +6,7 @@
 use arrayvec::ArrayVec;
 use tailfold_protocol::{
     AppId, Error, InputOffset, NodeId, OutputSequence, ProducerId, Timestamp, WorkloadIndex,
+    author::RecordCauses,
     codec::{decode_prefix, decode_sequence_in, read_version_marker},
     deployment::MigrationVerdict,
     effect::{EncodedCause, InputCause, InputMarks},
@@ -334,8 +335,9 @@ impl ShardState {
         let result = match self.producers.check_sequence(append).transpose() {
             Some(retry_or_refusal) => retry_or_refusal,
             None => {
+                let batch = (&append.records, self.producers.list_causes(append));
                 let outcomes =
-                    self.apply_records(&append.records, Some(append), found_keys, store, observer)?;
+                    self.apply_records(batch, Some(append), found_keys, store, observer)?;
                 let result = AppendResult { timestamp: self.time, outcomes };
                 let first_record = append.records.iter().next().and_then(Result::ok);
                 let app = first_record.filter(|_| self.active_version >= FormatVersion::V3);
@@ -349,7 +351,7 @@ impl ShardState {
     /// `append` is the request that holds `batch`, if a producer session sent it.
     pub(crate) fn apply_records(
         &mut self,
-        batch: &AppendBatch,
+        (batch, mut causes): (&AppendBatch, RecordCauses<'_>),
         append: Option<&Append>,
         found_keys: &FoundKeys,
         store: &mut GroupStore,
@@ -375,7 +377,10 @@ impl ShardState {
                 let found_key = found_keys.get(&(outcomes.len() as u32));
                 let create_workload = || self.find_or_create_workload(record.app, record.key);
                 let outcome = match index.map_or_else(create_workload, Ok) {
-                    Ok(index) => self.apply_record(index, record, found_key, store, observer)?,
+                    Ok(index) => {
+                        let input = (record, causes.advance_to(outcomes.len() as u32));
+                        self.apply_record(index, input, found_key, store, observer)?
+                    }
                     Err(refusal) => AppendOutcome::Refused(refusal),
                 };
                 if let Some(append) = append
@@ -394,7 +399,7 @@ impl ShardState {
     fn apply_record(
         &mut self,
         index: WorkloadIndex,
-        record: &AppendRecord<'_>,
+        (record, cause): (&AppendRecord<'_>, EncodedCause<'_>),
         found_key: Option<&KeyRecord>,
         store: &mut GroupStore,
         observer: &mut impl ApplyObserver,
@@ -419,8 +424,7 @@ impl ShardState {
                     .record_key(record.idempotency_key, self.time);
             }
         }
-        let offset =
-            self.save_input(index, (EncodedCause::default(), record.data), store, observer);
+        let offset = self.save_input(index, (cause, record.data), store, observer);
         Ok(AppendOutcome::Saved { offset })
     }
 

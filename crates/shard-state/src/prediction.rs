@@ -13,6 +13,7 @@ use std::collections::{BTreeMap, VecDeque};
 
 use tailfold_protocol::{
     InputOffset, ProducerId, Timestamp, WorkloadIndex,
+    author::RecordCauses,
     effect::EncodedCause,
     kafka::KafkaCommand,
     records::InputRecord,
@@ -211,6 +212,15 @@ impl SpeculativeInputs {
         {
             return false;
         }
+        let mut causes = match command {
+            Command::Append(append) | Command::RetriedAppend { append, .. } => {
+                state.producers.list_causes(append)
+            }
+            Command::Kafka(KafkaCommand::AppendPart(part)) | Command::RetriedPart { part, .. } => {
+                RecordCauses::new(part.author.as_ref(), &[])
+            }
+            _ => unreachable!("only these commands have records"),
+        };
         let key_expiry = state.compute_key_expiry(timestamp);
         let (mut records, mut group) = (records.0.as_slice(), RecordGroup::new());
         for record_index in 0u32.. {
@@ -237,7 +247,7 @@ impl SpeculativeInputs {
                     .insert(fingerprint_workload(record.app, record.key), timestamp);
                 continue;
             };
-            let input = (EncodedCause::default(), record.data);
+            let input = (causes.advance_to(record_index), record.data);
             if !self.predict_input(state, (index, timestamp), input, visit) {
                 return false;
             }

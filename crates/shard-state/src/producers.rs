@@ -12,6 +12,7 @@ use std::{
 use serde::{Deserialize, Serialize};
 use tailfold_protocol::{
     AppId, Error, ProducerId, Timestamp,
+    author::{Author, BatchAuthors, RecordCauses},
     limits::MAX_UNACKNOWLEDGED_BATCHES,
     records::AppendOutcome,
     shard::{Append, AppendResult},
@@ -54,6 +55,9 @@ pub(crate) struct ProducerSession {
     /// The application of the first record. Sessions without one count as an application.
     #[serde(default, with = "tailfold_protocol::version::since_v3")]
     pub(crate) app: Option<AppId>,
+    /// The first token that was the sole author of a batch. It never changes.
+    #[serde(default, with = "tailfold_protocol::version::since_v5")]
+    pub(crate) author: Option<Author>,
 }
 
 impl ProducerSession {
@@ -159,6 +163,25 @@ impl Producers {
         self.result_sizes.list_sizes()
     }
 
+    fn find_session_author(&self, append: &Append) -> Option<&Author> {
+        self.sessions.get(&append.producer)?.author.as_ref()
+    }
+
+    /// Replaces the authors of `append` by a reference to its session's, if they are equal.
+    pub fn abbreviate_authors(&self, append: &mut Append) {
+        let sole_author = append.authors.find_sole_author();
+        if sole_author.is_some() && sole_author == self.find_session_author(append) {
+            append.authors = BatchAuthors::OfSession;
+        }
+    }
+
+    pub(crate) fn list_causes<'a>(&self, append: &'a Append) -> RecordCauses<'a> {
+        match &append.authors {
+            BatchAuthors::OfSession => RecordCauses::new(self.find_session_author(append), &[]),
+            authors => RecordCauses::new(None, authors.list_runs()),
+        }
+    }
+
     fn find_session(&self, append: &Append) -> Option<&ProducerSession> {
         self.sessions.get(&append.producer).filter(|session| session.secret == append.secret)
     }
@@ -205,6 +228,9 @@ impl Producers {
         result: AppendResult,
     ) -> &AppendResult {
         let session = self.sessions.get_mut(&append.producer).expect("the session was checked");
+        if session.author.is_none() {
+            session.author = append.authors.find_sole_author().cloned();
+        }
         assert_eq!(append.sequence, session.get_next_sequence(), "the batch is out of order");
         session.app = session.app.or(app);
         while session.first_sequence < append.first_unacknowledged_sequence {

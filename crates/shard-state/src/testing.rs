@@ -209,6 +209,7 @@ impl TestShard {
             records,
             stops_at_conflict: false,
             secret: 0,
+            authors: Default::default(),
         };
         self.apply_command(Command::Append(append)).append_result.unwrap()
     }
@@ -300,6 +301,7 @@ pub fn build_append(sequence: u64, key: &str, idempotency_keys: &[&str]) -> Comm
     Command::Append(Append {
         stops_at_conflict: false,
         secret: 0,
+        authors: Default::default(),
         producer: ProducerId(0),
         sequence,
         first_unacknowledged_sequence: 0,

@@ -13,6 +13,7 @@
 //! elections, restarts and membership changes.
 
 mod administration;
+mod authors;
 mod check;
 mod faults;
 mod guest;

@@ -45,6 +45,7 @@ fn generate_message() -> impl Strategy<Value = Message> {
                 records,
                 stops_at_conflict: false,
                 secret: 0,
+                authors: Default::default(),
             };
             build_request(sequence, ShardRequest::Append(append))
         }),

@@ -46,11 +46,16 @@ class _InputFields(NamedTuple):
 class Input(_InputFields):
     """One input. `cause` describes a timer or a message, and is not an item of the tuple.
 
-    Neither is `imported_at`, the time at which an imported input was saved.
+    Neither is `imported_at`, the time at which an imported input was saved, nor `token` and
+    `redriven_by`, the names of the tokens that appended and redrove it, nor their ids.
     """
 
     cause: dict[str, Any] | None = None
     imported_at: datetime | None = None
+    token: str | None = None
+    token_id: str | None = None
+    redriven_by: str | None = None
+    redriven_by_id: str | None = None
 
 
 class _OutputFields(NamedTuple):
@@ -204,6 +209,10 @@ def parse_input(line: dict[str, Any]) -> Input:
         record.cause = line["cause"]
     if "imported_at" in line:
         record.imported_at = datetime.fromisoformat(line["imported_at"])
+    if "token" in line:
+        record.token, record.token_id = line["token"], line["token_id"]
+    if "redriven_by" in line:
+        record.redriven_by, record.redriven_by_id = line["redriven_by"], line["redriven_by_id"]
     return record
 
 

@@ -367,6 +367,7 @@ impl Cluster {
         self.send_request(ShardRequest::Append(Append {
             stops_at_conflict: false,
             secret: 0,
+            authors: Default::default(),
             producer: self.producer,
             sequence: self.sequence + index as u64,
             first_unacknowledged_sequence: self.sequence,

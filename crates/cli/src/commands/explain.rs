@@ -100,6 +100,9 @@ fn format_transaction(heading: &str, input: &ExplainedInput) -> String {
             &format!("the migration to deployment {} {verdict}", migration.deployment),
         );
     }
+    if !input.author.is_empty() {
+        add_line("token", &input.author.to_string());
+    }
     if let Some(InputOrigin::Redrive { original_offset }) = input.origin {
         add_line("origin", &format!("a redrive of input {original_offset}"));
     }

@@ -14,7 +14,7 @@ pub enum Command {
     Create {
         /// Identifies the token in the administration log and for revocation
         name: String,
-        /// admin (everything), producer (append), consumer (read outputs) or auditor (read everything)
+        /// admin (everything), producer (append), consumer (read outputs), auditor (read everything) or deployer (read everything and deploy)
         #[arg(long, value_parser = parse_variant::<TokenRole>, required_unless_present = "permissions")]
         role: Option<TokenRole>,
         /// Instead of a role: any of append, outputs and query, separated by commas

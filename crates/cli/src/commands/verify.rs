@@ -100,9 +100,13 @@ pub fn format_period(verb: &str, report: &WorkloadVerification) -> String {
             format!("\ntable       {} version {version} {digest}{earlier}", escape_controls(table))
         }),
     );
+    let tokens = String::from_iter(report.tokens.iter().map(|summary| {
+        let author = summary.author.to_string();
+        format!("\ntoken       {}: {} inputs", escape_controls(&author), summary.input_count)
+    }));
     format!(
         "{verb} {}/{} from offset {from_offset}{start} to {to_offset}, with {output_count} outputs. At {end}:\n{timers}\
-         digest      {state_digest}\nchain hash  {chain_hash}{tables}",
+         digest      {state_digest}\nchain hash  {chain_hash}{tables}{tokens}",
         escape_controls(&report.app),
         escape_controls(&report.key)
     )

@@ -112,11 +112,15 @@ impl Merchant {
         for program in self.pending_programs.drain(..) {
             self.reference.migrate_to(&program)?;
         }
+        let token_hash =
+            self.cluster.get_access().client_config.token.as_ref().unwrap().compute_hash();
+        let (author, mut cause) =
+            (tailfold_protocol::author::Author::new(&token_hash, "admin"), Vec::new());
         let input = InputRecord {
             offset: receipt.offset,
             timestamp: receipt.timestamp,
             data,
-            cause: Default::default(),
+            cause: tailfold_protocol::author::encode_author(Some(&author), &mut cause),
         };
         self.reference.apply_input(&input, 0, &mut Vec::new())?;
         self.states.push((

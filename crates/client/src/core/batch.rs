@@ -7,6 +7,7 @@ use std::{
 
 use tailfold_protocol::{
     AppId, Error, GroupId, MonotonicTime, ProducerId, RequestId,
+    author::{Author, BatchAuthors},
     message::{Message, Request, Response},
     records::{AppendBatch, AppendOutcome},
     shard::{Append, AppendResult, ShardRequest, ShardResponse},
@@ -43,6 +44,8 @@ impl FailureFlag {
 pub struct ShardAppend {
     /// Selects the session. Appends keep their order only within one session.
     pub app: AppId,
+    /// See [`crate::Client::with_author`].
+    pub author: Option<Author>,
     pub records: AppendBatch,
     /// The number of records in `records`.
     pub record_count: usize,
@@ -112,6 +115,7 @@ impl Batch {
         let mut records = AppendBatch::default();
         let mut appends = AppendQueue::new();
         let mut record_count = 0;
+        let mut authors = BatchAuthors::None;
         while let Some(mut queued) = queue.pop_front_if(|queued| {
             appends.front().is_none_or(|first| {
                 !(first.is_isolated || queued.is_isolated)
@@ -131,6 +135,7 @@ impl Batch {
             } else {
                 records.0.extend_from_slice(&bytes);
             }
+            authors.push_run(record_count as u32, append.author.as_ref());
             record_count += append.record_count;
             appends.push_back(queued);
         }
@@ -144,6 +149,7 @@ impl Batch {
             records,
             stops_at_conflict: false,
             secret: 0,
+            authors,
         };
         Some(Self {
             size_bytes: append.records.get_size_bytes(),
@@ -229,8 +235,14 @@ mod tests {
     fn small_records_take_a_quarter_of_their_size_from_the_window() {
         for (record_count, expected_bytes) in [(512, 16 << 10), (1, 64 << 10)] {
             let (records, callback) = (AppendBatch(vec![0; 64 << 10]), Box::new(drop));
-            let append =
-                ShardAppend { app: AppId(0), records, record_count, failure_flag: None, callback };
+            let append = ShardAppend {
+                app: AppId(0),
+                author: None,
+                records,
+                record_count,
+                failure_flag: None,
+                callback,
+            };
             let mut queue = AppendQueue::from([QueuedAppend::new(append, MonotonicTime(0))]);
             let batch = Batch::from_queue(GroupId(0), &mut queue).unwrap();
             assert_eq!(batch.get_window_bytes(), expected_bytes);

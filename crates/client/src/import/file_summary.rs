@@ -159,6 +159,7 @@ impl FileSummary {
             first_records.iter().chain(first_records.is_empty().then_some(&empty))
         {
             let request = ImportRequest {
+                author: None,
                 app: self.app,
                 file: self.describe_file(shard),
                 action: ImportAction::Check(batch.clone()),

@@ -84,6 +84,7 @@ impl Client {
     ) -> Result<ImportedFile, Error> {
         // An idle shard's time advances with this request.
         let request = ImportRequest {
+            author: None,
             app,
             file: ImportFile::default(),
             action: ImportAction::Check(Default::default()),
@@ -126,6 +127,7 @@ impl Client {
     /// Gives up the unsaved records of an incomplete file. Its saved ones remain.
     pub async fn abandon_import_file(&self, app: AppId, id: FileId) -> Result<(), Error> {
         let request = ImportRequest {
+            author: None,
             app,
             file: ImportFile { id, ..ImportFile::default() },
             action: ImportAction::Abandon,

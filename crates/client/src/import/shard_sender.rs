@@ -85,7 +85,8 @@ impl<'a> ShardSender<'a> {
             start_index: self.read_count - line_numbers.len() as u64,
             records,
         };
-        let request = ImportRequest { app: self.app, file: self.file.clone(), action };
+        let request =
+            ImportRequest { author: None, app: self.app, file: self.file.clone(), action };
         let receipt = self.client.send_import_request(self.shard, request).boxed();
         self.pending.push_back(PendingBatch { receipt, line_numbers });
         Ok(())

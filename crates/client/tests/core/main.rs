@@ -39,6 +39,7 @@ fn submit_record(model: &mut Model, data: &[u8], flag: Option<&FailureFlag>) -> 
         drop(sender.send(receipt.map(|receipt| receipt.offset.0)));
     });
     let append = ShardAppend {
+        author: None,
         app: AppId(0),
         records,
         record_count: 1,

@@ -77,7 +77,17 @@ impl LineEncoder {
         self.write_integer(r#""offset":"#, record.offset.0);
         self.write_timestamp(record.timestamp);
         self.write_payload(record.data);
-        if let Some(time) = record.cause.get_marks().imported_at {
+        let marks = record.cause.get_marks();
+        for (fields, mark) in [
+            ([r#","token":"#, r#","token_id":"#], marks.author),
+            ([r#","redriven_by":"#, r#","redriven_by_id":"#], marks.redriven_by),
+        ] {
+            if let Some(mark) = mark {
+                self.write_value(fields[0], &mark.get_name());
+                self.write_value(fields[1], &format_args!("{}", mark.id));
+            }
+        }
+        if let Some(time) = marks.imported_at {
             self.write_value(r#","imported":true,"imported_at":"#, &format_args!("{time}"));
         }
         if let Some(cause) = CauseReport::from_input(record) {

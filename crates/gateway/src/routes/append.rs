@@ -156,7 +156,7 @@ pub(super) async fn append_input(
         parse_request.await.map_err(|error: ApiError| error.mark_refused(has_key))?;
     let record =
         AppendRecord { app, key: &key, idempotency_key: &idempotency_key, data: &body.bytes };
-    let receipt = caller.gateway.client.append(&record).await?;
+    let receipt = caller.attribute_client(&caller.gateway.client).append(&record).await?;
     drop(body);
     // A retry returns the first response.
     let receipt = Receipt { is_duplicate: false, ..receipt };
@@ -306,7 +306,7 @@ pub(super) async fn append_lines(
     if let Some(producer) = producer {
         return Ok(append_with_producer(&caller, producer, batch).await);
     }
-    let results = caller.gateway.client.append_batch(batch).await;
+    let results = caller.attribute_client(&caller.gateway.client).append_batch(batch).await;
     if let Some(calls) = calls {
         return Ok(calls.stream_results(caller, results, body));
     }
@@ -336,7 +336,8 @@ async fn append_with_producer(
     );
     let mut encoder = LineEncoder::default();
     let key_flags = batch.get_idempotency_key_flags().to_vec();
-    let results = producer.append_batch(&caller.gateway.client, batch).await;
+    let results =
+        producer.append_batch(&caller.attribute_client(&caller.gateway.client), batch).await;
     for (result, has_key) in results.into_iter().zip(key_flags) {
         match result {
             Some(Ok(receipt)) => encoder.write_receipt(&receipt),

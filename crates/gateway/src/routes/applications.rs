@@ -120,13 +120,13 @@ pub(super) async fn deploy_module(
     Query(parameters): Query<DeployParameters>,
     request: Request,
 ) -> Result<Json<DeployReport>, ApiError> {
-    caller.grant.authorize_action(Action::Administer, Scope::Application(&app))?;
+    caller.grant.authorize_action(Action::Deploy, Scope::Application(&app))?;
     let mut body = caller.read_body(&app, request, "the module", MAX_MODULE_BYTES).await?;
     let source = Bytes::from(std::mem::take(&mut body.bytes));
     let (gateway, options) =
         (&caller.gateway, parameters.into_options(send_to, allow_change, caller.get_actor())?);
     for app in options.release.list_receivers() {
-        caller.grant.authorize_action(Action::Append, Scope::Workloads { app, key_prefix: "" })?;
+        caller.grant.authorize_action(Action::Deploy, Scope::Workloads { app, key_prefix: "" })?;
     }
     let (client, auditor) = (change_key.bind_client(&gateway.audit_client), caller.get_auditor());
     Ok(Json(retry_deployment(&client, &auditor, &app, source, options, expected_id).await?))
@@ -195,7 +195,7 @@ pub(super) async fn run_candidate(
     Query(parameters): Query<DryRunParameters>,
     request: Request,
 ) -> Result<Json<DryRunReport>, ApiError> {
-    caller.authorize_prefix(Action::Administer, &app, "").await?;
+    caller.authorize_prefix(Action::Deploy, &app, "").await?;
     let mut body = caller.read_body(&app, request, "the module", MAX_MODULE_BYTES).await?;
     let source = Bytes::from(std::mem::take(&mut body.bytes));
     let (client, defaults) = (&caller.gateway.audit_client, DryRunOptions::default());

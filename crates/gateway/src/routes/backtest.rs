@@ -93,10 +93,10 @@ pub(super) async fn run_backtest(
     Query(parameters): Query<BacktestParameters>,
     request: Request,
 ) -> Result<Response, ApiError> {
-    // As in a dry run, only an administrator makes a gateway compile and run new code.
+    // As in a dry run, only a token that can deploy makes a gateway compile and run new code.
     let key_prefix = parameters.key_prefix.unwrap_or_else(|| caller.grant.key_prefix.clone());
     for prefix in keys.iter().chain([&key_prefix]) {
-        caller.authorize_prefix(Action::Administer, &app, prefix).await?;
+        caller.authorize_prefix(Action::Deploy, &app, prefix).await?;
     }
     let limits = LimitOverrides {
         gas_per_input: parameters.gas_per_input,

@@ -97,7 +97,7 @@ pub(super) async fn import_file(
         };
         let lines = BodyLines { body: &body.bytes, remainder: &body.bytes, line_number: 0 };
         let name = name.as_deref().unwrap_or("a request body");
-        block_on(caller.gateway.audit_client.import_file(
+        block_on(caller.attribute_client(&caller.gateway.audit_client).import_file(
             app,
             name,
             &mut JsonLinesSource::new(lines, fields)?,

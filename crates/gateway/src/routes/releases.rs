@@ -52,7 +52,7 @@ pub(super) async fn promote_canary(
     Query(parameters): Query<PromoteParameters>,
     request: Request,
 ) -> Result<Json<DeployReport>, ApiError> {
-    caller.authorize_prefix(Action::Administer, &app, "").await?;
+    caller.authorize_prefix(Action::Deploy, &app, "").await?;
     caller.refuse_body(request).await?;
     let allowances = Allowances {
         state_change: parameters.allow_state_change == Some(true),
@@ -94,7 +94,7 @@ pub(super) async fn roll_back(
     Query(parameters): Query<RollbackParameters>,
     request: Request,
 ) -> Result<Json<DeployReport>, ApiError> {
-    caller.authorize_prefix(Action::Administer, &app, "").await?;
+    caller.authorize_prefix(Action::Deploy, &app, "").await?;
     caller.refuse_body(request).await?;
     change_key.check_presence(parameters.idempotent)?;
     let (gateway, allows_state_change) =
@@ -247,7 +247,7 @@ pub(super) async fn redrive_faults(
 ) -> Result<Json<RedriveSummary>, ApiError> {
     caller.authorize_prefix(Action::Administer, &app, "").await?;
     caller.refuse_body(request).await?;
-    let client = change_key.bind_client(&caller.gateway.audit_client);
+    let client = change_key.bind_client(&caller.attribute_client(&caller.gateway.audit_client));
     let (auditor, selection) = (caller.get_auditor(), parameters.into());
     Ok(Json(auditor.redrive_faults(&client, &app, &selection, caller.get_actor()).await?))
 }
@@ -266,6 +266,6 @@ pub(super) async fn dismiss_faults(
 ) -> Result<Json<RedriveSummary>, ApiError> {
     caller.authorize_prefix(Action::Administer, &app, "").await?;
     caller.refuse_body(request).await?;
-    let client = change_key.bind_client(&caller.gateway.audit_client);
+    let client = change_key.bind_client(&caller.attribute_client(&caller.gateway.audit_client));
     Ok(Json(client.dismiss_faults(&app, &parameters.into(), caller.get_actor()).await?))
 }

@@ -141,7 +141,6 @@ impl BatchRun {
         sequence: ProducerSequence,
         batch: InputBatch<'_>,
     ) -> Result<PendingAppend, Refusal> {
-        let broker = &caller.broker;
         let segments = divide_batch(&caller.get_map(), &batch)?;
         if self.sender.take_if(|sender| sender.is_outdated(&segments)).is_some() {
             self.completion.clone().await?;
@@ -168,7 +167,7 @@ impl BatchRun {
         };
         let has_idempotency_keys = segments.iter().any(|segment| segment.has_idempotency_keys);
         let previous = self.completion.clone().boxed();
-        let parts = sender.send_batch(broker, (&batch, segments), &mut self.results, previous);
+        let parts = sender.send_batch(caller, (&batch, segments), &mut self.results, previous);
         let parts = parts.await?.shared();
         self.completion = parts.clone().map(|result| result.map(drop)).boxed().shared();
         self.key_verdict = has_idempotency_keys.then_some(parts);

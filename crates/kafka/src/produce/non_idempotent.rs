@@ -82,9 +82,10 @@ impl NonIdempotentProducers {
         if !keys.is_empty() {
             check_idempotency_keys(&broker, &batch).await?;
         }
-        let producer = self.producers.entry(app).or_insert_with(|| broker.client.create_producer());
+        let create_producer = || broker.client.with_author(caller.author.clone()).create_producer();
+        let producer = self.producers.entry(app).or_insert_with(create_producer);
         if producer.has_failed() {
-            *producer = broker.client.create_producer();
+            *producer = create_producer();
         }
         let results = producer.submit_batch(records).await.wait_for_results();
         let pending = results.map(move |results| {

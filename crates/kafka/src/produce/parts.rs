@@ -219,11 +219,12 @@ impl PartSender {
     /// `previous` has and all are saved.
     pub async fn send_batch(
         &mut self,
-        broker: &Broker,
+        caller: &Caller,
         (batch, segments): (&InputBatch<'_>, Vec<Segment>),
         results: &mut EpochResults,
         previous: PendingAppend,
     ) -> Result<PendingParts, Refusal> {
+        let broker = &caller.broker;
         let record_count = segments.iter().map(|segment| segment.record_count).sum();
         let checksum = compute_batch_checksum(&segments);
         let (whole_batch, is_started) = {
@@ -242,7 +243,7 @@ impl PartSender {
         self.guard.record_batch(&segments);
         let start = previous.map(|result| result.map(|()| false)).boxed();
         Ok(segments.into_iter().fold(start, |previous, segment| {
-            self.send_segment(broker, segment, whole_batch, previous)
+            self.send_segment(caller, segment, whole_batch, previous)
         }))
     }
 
@@ -269,7 +270,7 @@ impl PartSender {
     /// Sends `segment` at once. The result succeeds once `previous` has and `segment` is saved.
     fn send_segment(
         &self,
-        broker: &Broker,
+        Caller { broker, author, .. }: &Caller,
         segment: Segment,
         whole_batch: Option<BatchId>,
         previous: PendingParts,
@@ -285,7 +286,12 @@ impl PartSender {
                 whole_batch,
                 fingerprints,
             });
-            let part = Part { stream: self.stream, header, records: part.records };
+            let part = Part {
+                stream: self.stream,
+                header,
+                records: part.records,
+                author: Some(author.clone()),
+            };
             (shard, broker.send_command(shard, KafkaCommand::AppendPart(part)))
         });
         let (responses, progress) = (Vec::from_iter(responses), self.progress.clone());

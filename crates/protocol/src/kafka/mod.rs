@@ -146,6 +146,8 @@ pub struct Part {
     pub stream: StreamId,
     pub header: PartHeader,
     pub records: AppendBatch,
+    #[serde(default, with = "crate::version::since_v5")]
+    pub author: Option<crate::author::Author>,
 }
 
 /// Names a consumer group. Tokens with different key prefixes see different outputs, so they never

@@ -185,7 +185,7 @@ impl Workload {
                     outcome.has_timer_changes = true;
                 }
                 outcome.has_timer_changes |= self.timers.restore_timer(&record);
-                return Ok(Some(self.advance_position(&call, (input, timer), outcome)));
+                return Ok(Some(self.advance_position(&mut call, (input, timer), outcome)));
             }
         };
         if self.get_program().has_effect_imports() {
@@ -247,7 +247,7 @@ impl Workload {
             outcome
         };
         let outcome = InputOutcome { gas_used: result.gas_used, ..outcome };
-        Ok(Some(self.advance_position(&call, (input, timer), outcome)))
+        Ok(Some(self.advance_position(&mut call, (input, timer), outcome)))
     }
 
     /// Keeps the writes of `call`, and shows them to the capture and the tracker.
@@ -315,11 +315,16 @@ impl Workload {
     #[inline]
     fn advance_position(
         &mut self,
-        call: &Call,
+        call: &mut Call,
         (input, timer): (&InputRecord<'_>, Option<DueTimer>),
         mut outcome: InputOutcome,
     ) -> InputOutcome {
         let position = &mut self.position;
+        let has_inline_cause =
+            timer.is_none() && self.effects.is_empty() && input.cause.get_marks().author.is_some();
+        if has_inline_cause {
+            chain::record_cause(&mut call.transcript, input.cause.0);
+        }
         position.chain_hash = chain::hash_link(&call.transcript);
         if let Some(timer) = timer {
             position.chain_hash = chain::hash_timer(&position.chain_hash, &timer, &self.effects);
@@ -329,7 +334,7 @@ impl Workload {
                 self.timers.record_fault(&timer, input.offset);
             }
         } else {
-            if !input.cause.0.is_empty() || !self.effects.is_empty() {
+            if !has_inline_cause && (!input.cause.0.is_empty() || !self.effects.is_empty()) {
                 position.chain_hash =
                     chain::hash_effects(&position.chain_hash, input.cause.0, &self.effects);
             }

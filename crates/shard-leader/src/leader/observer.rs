@@ -127,7 +127,7 @@ impl ApplyObserver for LeaderObserver<'_, '_> {
             (Waiter::Request(requester), Some(response)) => {
                 requester.send_shard_result(self.context, response);
             }
-            (Waiter::Read(read), None) => self.leader.reads.push_ready(read),
+            (Waiter::Read(read), None) => self.leader.reads.push_ready(*read),
             (Waiter::Nobody, None) => {}
             _ => unreachable!("results arrive in the order of their waiters"),
         }

@@ -18,6 +18,7 @@ use super::Leader;
 use crate::{
     admission::{check_group_growth, check_request},
     answers::{Answer, select_answer},
+    attribution::attribute_request,
     reads::PendingRead,
 };
 
@@ -30,7 +31,7 @@ impl Leader {
         requester: Requester,
         request: Request,
     ) -> Result<(), Error> {
-        let request = match request {
+        let mut request = match request {
             Request::Shard(request) => request,
             Request::ForwardMessages(delivery) => ShardRequest::DeliverMessages(delivery),
             _ => return Err(Error::InvalidRequest(format!("group {} is a shard", context.group))),
@@ -44,6 +45,7 @@ impl Leader {
             return Ok(());
         }
         admission?;
+        attribute_request(context.cluster_map, state, &session, &mut request)?;
         let origin = (Some(requester), session.token_hash);
         let mut push_inputs = |command| self.proposals.push_inputs(context, state, command, origin);
         match request {

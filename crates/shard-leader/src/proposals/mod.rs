@@ -50,7 +50,7 @@ pub(crate) const RETRY_INTERVAL: Duration = Duration::from_millis(5);
 /// What waits for the result of a command.
 pub(super) enum Waiter {
     Request(Requester),
-    Read(PendingRead),
+    Read(Box<PendingRead>),
     Nobody,
 }
 
@@ -151,7 +151,7 @@ impl Proposals {
     }
 
     pub(super) fn push_time_barrier(&mut self, read: PendingRead) {
-        self.control_commands.push_back((Command::AdvanceTime, Some(Waiter::Read(read))));
+        self.control_commands.push_back((Command::AdvanceTime, Some(Waiter::Read(read.into()))));
     }
 
     /// Bypasses admission, so that consumers can commit during an overload. A Kafka connection

@@ -2,8 +2,9 @@
 
 use tailfold_protocol::{
     Error, InputOffset, WorkloadIndex,
+    author::Author,
     codec::encode_value,
-    effect::{EncodedCause, InputCause},
+    effect::{EncodedCause, InputCause, InputMarks},
     origin::{InputOrigin, Redrive},
     records::InputRecord,
     version::FormatVersion,
@@ -43,13 +44,18 @@ impl ShardState {
             dismissed_counts,
             call,
             undismissed_end,
+            author,
         } = redrive;
+        let (author, mut buffer) = (author.as_ref().map(Author::as_mark), Vec::new());
+        let redrive_marks = InputMarks { redriven_by: author, ..InputMarks::default() };
         let index = self.find_workload(*app, key);
         let index = index.ok_or_else(|| Error::NotFound(format!("workload {key:?}")))?;
         let processed = self.workloads[index].position.next_input_offset;
         let inputs = inputs.iter().collect::<Result<Vec<_>, _>>()?;
         if !inputs.is_empty() && inputs.iter().all(is_timer_restoration) {
-            return self.restore_timers(index, &inputs, store, observer).map(|()| Vec::new());
+            return self
+                .restore_timers(index, (&inputs, &redrive_marks), store, observer)
+                .map(|()| Vec::new());
         }
         let is_ascending = (inputs.iter())
             .map(|input| (input.offset, count_redriven_timers(input).is_none()))
@@ -91,9 +97,10 @@ impl ShardState {
             .fold(0, u64::saturating_add);
         let mut closed_count = 0;
         for input in &open_inputs {
+            let marks = InputMarks { author: input.cause.get_marks().author, ..redrive_marks };
             let offset = self.save_copy(
                 (index, input.offset),
-                (input.cause.remove_marks(), input.data),
+                (input.cause.with_marks(&marks, &mut buffer), input.data),
                 store,
                 observer,
             );
@@ -126,7 +133,13 @@ impl ShardState {
             && timers.is_some_and(|timers| timers.summary.has_faulted_timer)
         {
             let cause = encode_value(&InputCause::DismissTimers { end: *end });
-            self.save_input(index, (EncodedCause(&cause), &[]), store, observer);
+            let marks = InputMarks { author, ..InputMarks::default() };
+            self.save_input(
+                index,
+                (EncodedCause(&cause).with_marks(&marks, &mut buffer), &[]),
+                store,
+                observer,
+            );
         }
         let status = &mut self.get_control_mut(*app).status;
         status.open_fault_count -= closed_count;
@@ -147,14 +160,19 @@ impl ShardState {
     fn restore_timers(
         &mut self,
         index: WorkloadIndex,
-        inputs: &[InputRecord<'_>],
+        (inputs, marks): (&[InputRecord<'_>], &InputMarks<'_>),
         store: &mut GroupStore,
         observer: &mut impl ApplyObserver,
     ) -> Result<(), Error> {
         self.active_version.require(FormatVersion::V4, "redriving a timer of release 0.2")?;
         for input in inputs {
             if self.workloads[index].get_faults().is_uncounted_open(input.offset) {
-                self.save_input(index, (input.cause, &[]), store, observer);
+                self.save_input(
+                    index,
+                    (input.cause.with_marks(marks, &mut Vec::new()), &[]),
+                    store,
+                    observer,
+                );
             }
         }
         Ok(())

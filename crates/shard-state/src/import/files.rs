@@ -3,7 +3,7 @@
 use serde::{Deserialize, Serialize};
 use tailfold_protocol::{
     AppId, Error, Timestamp, WorkloadIndex,
-    effect::EncodedCause,
+    author::encode_author,
     import::{
         FileId, ImportAction, ImportFile, ImportReceipt, ImportRecord, ImportRequest,
         MAX_FILE_COUNT,
@@ -42,7 +42,7 @@ impl ShardState {
         store: &mut GroupStore,
         observer: &mut impl ApplyObserver,
     ) -> Result<ImportReceipt, Error> {
-        let ImportRequest { app, file, action } = request;
+        let ImportRequest { app, file, action, .. } = request;
         let name = &self.get_releases(*app).0[0].app_name;
         if !self.is_import_open(*app) {
             return Err(Error::InvalidRequest(match self.find_cutover_time(*app) {
@@ -97,8 +97,9 @@ impl ShardState {
             return Err(Error::SequenceGap { expected: previous_count, actual: start_index });
         };
         let (mut saved_count, mut latest_time, mut refusal) = (previous_count, None, None);
-        let mut cause = Vec::new();
-        let cause = self.mark_imported(EncodedCause::default(), &mut cause);
+        let (mut author, mut cause) = (Vec::new(), Vec::new());
+        let cause =
+            self.mark_imported(encode_author(request.author.as_ref(), &mut author), &mut cause);
         for (record_index, record) in (0..).zip(request.list_records()).skip(skipped_count as usize)
         {
             match self.admit_record(*app, file.id, &record) {

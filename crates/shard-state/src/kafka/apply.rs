@@ -2,6 +2,7 @@
 
 use tailfold_protocol::{
     AppId, Error,
+    author::{Author, RecordCauses},
     kafka::{
         KafkaCommand, KafkaResponse,
         warnings::{KeyConflict, ProducerWarning},
@@ -58,10 +59,16 @@ impl ShardState {
             KafkaCommand::AppendPart(part) => Some((part.stream, part.header)),
             _ => None,
         };
+        let author = match &command {
+            KafkaCommand::AppendPart(part) => part.author.clone(),
+            _ => None,
+        };
         let result = (self.check_v2_quota(&command))
             .and_then(|()| self.kafka.apply_command(command, &self.get_stream_rules()));
         let mut has_key_conflict = match &result {
-            Ok((_, Some(records))) => self.save_part(records, found_keys, store, observer)?,
+            Ok((_, Some(records))) => {
+                self.save_part((records, author.as_ref()), found_keys, store, observer)?
+            }
             _ => false,
         };
         // A retry must receive the same result.
@@ -91,13 +98,14 @@ impl ShardState {
     /// whether a record had a key conflict, which also becomes a warning.
     fn save_part(
         &mut self,
-        records: &AppendBatch,
+        (records, author): (&AppendBatch, Option<&Author>),
         found_keys: &FoundKeys,
         store: &mut GroupStore,
         observer: &mut impl ApplyObserver,
     ) -> Result<bool, StorageError> {
         let limit = self.workload_limit.take();
-        let outcomes = self.apply_records(records, None, found_keys, store, observer)?;
+        let batch = (records, RecordCauses::new(author, &[]));
+        let outcomes = self.apply_records(batch, None, found_keys, store, observer)?;
         self.workload_limit = limit;
         let has_key_conflict =
             outcomes.iter().any(|outcome| matches!(outcome, AppendOutcome::KeyConflict { .. }));

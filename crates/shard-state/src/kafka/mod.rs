@@ -67,7 +67,7 @@ impl KafkaState {
     ) -> Result<(KafkaResponse, Option<AppendBatch>), Error> {
         let time = rules.time;
         let response = match command {
-            KafkaCommand::AppendPart(Part { stream, header, records }) => {
+            KafkaCommand::AppendPart(Part { stream, header, records, .. }) => {
                 let is_new = self.update_streams(stream.app, |streams| {
                     streams.accept_part(stream, &header, rules)
                 })? == PartVerdict::Save;

@@ -55,6 +55,7 @@ fn dismiss_faults(shard: &mut TestShard, offsets: &[u64], end: u64) {
         dismissed_counts: offsets.iter().map(|offset| (InputOffset(*offset), 1)).collect(),
         call: None,
         undismissed_end: InputOffset(0),
+        author: None,
     }));
 }
 

@@ -31,6 +31,7 @@ impl TestCluster {
             dismissed_counts: Vec::new(),
             call: None,
             undismissed_end: InputOffset(0),
+            author: None,
         };
         let appended_count = self.shard.state.counters.input_count;
         self.shard.apply_command(Command::Redrive(redrive));

@@ -152,7 +152,14 @@ impl Scenario {
         let shard = world.config.initial_map.locate_shard(app, key);
         let (core, now) = world.access_client(Traffic::CLIENTS[0]).expect("the client runs");
         let callback = Box::new(drop);
-        let append = ShardAppend { app, records, record_count: 1, failure_flag: None, callback };
+        let append = ShardAppend {
+            author: None,
+            app,
+            records,
+            record_count: 1,
+            failure_flag: None,
+            callback,
+        };
         core.submit_append(now, shard, append);
     }
 

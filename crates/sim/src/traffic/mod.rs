@@ -229,7 +229,8 @@ impl Simulation {
 
     /// `ids` belong to one workload.
     fn send_append(&mut self, client: NodeId, ids: Vec<u64>) {
-        let shard = self.locate_shard(self.history.appends[ids[0] as usize].workload);
+        let workload = self.history.appends[ids[0] as usize].workload;
+        let shard = self.locate_shard(workload);
         let time = self.get_true_time();
         self.traffic.submission_times.extend(ids.iter().map(|id| (*id, time)));
         let Some((core, now)) = self.world.access_client(client) else { return };
@@ -248,7 +249,14 @@ impl Simulation {
         core.submit_append(
             now,
             shard,
-            ShardAppend { app: APP, records, record_count, failure_flag: None, callback },
+            ShardAppend {
+                app: APP,
+                author: crate::authors::select_author(&self.traffic.keys[workload]),
+                records,
+                record_count,
+                failure_flag: None,
+                callback,
+            },
         );
     }
 

@@ -181,6 +181,7 @@ impl Simulation {
                 shard,
                 ShardAppend {
                     app: session_app,
+                    author: crate::authors::select_author(&key),
                     records,
                     record_count,
                     failure_flag: None,

@@ -90,6 +90,8 @@ impl Simulation {
                 && let Some(ShardResponse::Inputs(batch)) =
                     self.read_workload(workload, WorkloadQuery::Inputs { from, limit })?
             {
+                let key = &self.traffic.keys[workload];
+                crate::authors::check_authors(key, &batch, self.starts_in_latest_version())?;
                 from = from + batch.iter().count() as u64;
             }
             let mut from = OutputOffset(0);

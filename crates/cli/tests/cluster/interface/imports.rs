@@ -126,6 +126,8 @@ async fn audits_go_by_the_original_times_once_the_import_is_finished() {
         Vec::from_iter(inputs.iter().map(|input| input["timestamp"].as_str().unwrap()));
     assert_eq!(timestamps, [times[2], times[3], due_us].map(|time| Timestamp(time).to_string()));
     assert!(inputs.iter().all(|input| input["imported_at"].is_string()), "{explanation}");
+    let tokens = Value::from_iter(inputs.iter().map(|input| input["token"].clone()));
+    assert_eq!(tokens, serde_json::json!(["admin", "admin", null]), "the last input is a timer");
     for command in [
         format!("export old a {period} a.export"),
         "verify --file a.export".into(),

@@ -3,6 +3,7 @@
 mod access;
 mod append_outcomes;
 mod audit;
+mod authors;
 mod backtests;
 mod backup;
 mod backup_under_load;

@@ -245,6 +245,11 @@ async fn concurrent_redrives_append_each_faulted_input_once() {
     let originals =
         inputs.iter().map(|input| input["origin"]["redrive"]["original_offset"].clone());
     assert_eq!(Value::from_iter(originals), json!([null, 1, 3]));
+    let tokens = inputs.iter().map(|input| json!([input["token"], input["redriven_by"]]));
+    assert_eq!(
+        Value::from_iter(tokens),
+        json!([["admin", null], ["admin", "admin"], ["admin", "admin"]])
+    );
     assert!(fixture.run_checked("explain bank a --from 6").await.contains("a redrive of input 3"));
     assert_eq!(fixture.run_checked("rejections bank").await, "");
     fixture.wait_until_healthy().await;

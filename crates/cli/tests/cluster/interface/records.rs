@@ -18,6 +18,8 @@ async fn binary_records_round_trip() {
     assert_eq!((&workload["input_tail"], &workload["owner"]), (&json!(0), &Value::Null));
     assert_eq!(fixture.get(&format!("{WORKLOAD}/outputs")).await.get_text(), "");
 
+    let token_hash = fixture.cluster.get_token().compute_hash();
+    let token_id = tailfold_protocol::author::TokenId::from_hash(&token_hash).to_string();
     let records = [(0..=255).collect(), Vec::new(), b"!".to_vec(), vec![7; MIB]];
     for (offset, record) in records.iter().enumerate() {
         let receipt = fixture.append(record.clone()).await;
@@ -29,7 +31,7 @@ async fn binary_records_round_trip() {
         assert_eq!(
             inputs,
             [
-                json!({"offset": offset, "timestamp": timestamp, "data": BASE64_STANDARD.encode(record)})
+                json!({"offset": offset, "timestamp": timestamp, "data": BASE64_STANDARD.encode(record), "token": "admin", "token_id": token_id})
             ]
         );
     }

@@ -56,7 +56,14 @@ impl Simulation {
         let shard = self.world.config.initial_map.locate_shard(app, key);
         let (core, now) = self.world.access_client(Traffic::CLIENTS[1]).expect("the client runs");
         let callback = Box::new(drop);
-        let append = ShardAppend { app, records, record_count: 1, failure_flag: None, callback };
+        let append = ShardAppend {
+            author: None,
+            app,
+            records,
+            record_count: 1,
+            failure_flag: None,
+            callback,
+        };
         core.submit_append(now, shard, append);
     }
 

@@ -77,3 +77,18 @@ async fn a_seek_to_a_time_finds_only_outputs_of_the_tokens_prefix() {
         assert_eq!(find_offset(peer, "echo.outputs", 0, 0).await, expected);
     }
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn an_input_records_the_token_of_its_connection() {
+    let fixture = Fixture::start().await;
+    let mut peer = Peer::connect_as(&fixture, "till --role producer --allow-non-idempotent").await;
+    let get_sequence = peer.create_producer().await;
+    for sequence in [get_sequence(0, 0), None] {
+        assert_eq!(
+            peer.produce_batch("echo", build_batch("a").finish_batch(sequence)).await,
+            Ok(())
+        );
+    }
+    let inputs = fixture.get("/v1/apps/echo/workloads/m0/inputs").await.parse_lines();
+    assert_eq!(Vec::from_iter(inputs.iter().map(|input| &input["token"])), ["till", "till"]);
+}
