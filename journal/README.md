@@ -147,4 +147,5 @@ The figures are those of their time. `bugs/` has one file for each investigated 
 - [The format of shared tables, and how a guest reads one](table-format.md)
 - [The cost of idle applications, subscriptions and tokens](idle-costs.md)
 - [Shared tables in the cluster](tables.md)
+- [The token of each input](input-authors.md)
 - [Three kinds of page](manual.md)
