@@ -170,7 +170,7 @@ impl Workload {
             let rejection = find_deletion_rejection(cause);
             let outcome = rejection.map(|reason| writer.reject_call(&mut call, &reason));
             let outcome = InputOutcome { has_timer_changes: true, ..outcome.unwrap_or_default() };
-            return Ok(Some(self.advance_position(&call, (input, None), outcome)));
+            return Ok(Some(self.advance_position(&mut call, (input, None), outcome)));
         }
         let (entry, fired_timer) = match self.select_handler(timer.is_some(), cause) {
             Handler::Apply => (Entry::Apply, None),
