@@ -45,7 +45,8 @@ pub fn check_authors(
 }
 
 impl Simulation {
-    pub fn starts_in_latest_version(&self) -> bool {
-        self.world.config.initial_map.active_version == FormatVersion::LATEST
+    pub fn requires_authors(&self) -> bool {
+        self.profile.has_authors
+            && self.world.config.initial_map.active_version == FormatVersion::LATEST
     }
 }

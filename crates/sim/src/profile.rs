@@ -50,6 +50,8 @@ pub struct Profile {
     pub round_count: u32,
     pub variant: crate::Variant,
     pub export_form: crate::guest::ExportForm,
+    /// Whether the gateways append for tokens.
+    pub has_authors: bool,
 }
 
 impl Profile {
@@ -62,6 +64,7 @@ impl Profile {
         fault_kinds.retain(|_| scheduler.random.random_bool(enable_probability));
         fault_kinds.push(scheduler.draw_item(FaultKind::ALL));
         Self {
+            has_authors: true,
             log_node_count,
             replica_count,
             shard_count,

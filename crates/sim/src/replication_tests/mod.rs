@@ -67,6 +67,7 @@ fn start_adapted_simulation(
         shard_count: 1,
         lane_count: 1,
         short_audit_horizon: None,
+        has_authors: false,
         client_timeout: 2 * MAX_STALL,
         max_network_latency: Duration::from_millis(1),
         ..Profile::generate(&mut scheduler)

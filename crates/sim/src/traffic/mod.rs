@@ -251,7 +251,8 @@ impl Simulation {
             shard,
             ShardAppend {
                 app: APP,
-                author: crate::authors::select_author(&self.traffic.keys[workload]),
+                author: crate::authors::select_author(&self.traffic.keys[workload])
+                    .filter(|_| self.profile.has_authors),
                 records,
                 record_count,
                 failure_flag: None,

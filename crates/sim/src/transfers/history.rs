@@ -184,7 +184,7 @@ impl Simulation {
     /// Requires that the account's outputs are those of the reference. Its timers have all fired.
     pub(super) fn verify_order(&mut self, key: &str) -> Result<(), Violation> {
         let Some(history) = self.read_history(key)? else { return Ok(()) };
-        crate::authors::check_authors(key, &history.inputs, self.starts_in_latest_version())?;
+        crate::authors::check_authors(key, &history.inputs, self.requires_authors())?;
         history.verify_replay()?;
         let info = &history.info;
         let outputs = history.outputs.iter().flatten().take(info.position.output_tail.0 as usize);

@@ -181,7 +181,8 @@ impl Simulation {
                 shard,
                 ShardAppend {
                     app: session_app,
-                    author: crate::authors::select_author(&key),
+                    author: crate::authors::select_author(&key)
+                        .filter(|_| self.profile.has_authors),
                     records,
                     record_count,
                     failure_flag: None,

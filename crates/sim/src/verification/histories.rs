@@ -91,7 +91,7 @@ impl Simulation {
                     self.read_workload(workload, WorkloadQuery::Inputs { from, limit })?
             {
                 let key = &self.traffic.keys[workload];
-                crate::authors::check_authors(key, &batch, self.starts_in_latest_version())?;
+                crate::authors::check_authors(key, &batch, self.requires_authors())?;
                 from = from + batch.iter().count() as u64;
             }
             let mut from = OutputOffset(0);
