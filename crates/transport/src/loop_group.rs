@@ -18,7 +18,7 @@ use tailfold_protocol::{MonotonicTime, machine::StateMachine};
 
 use crate::{
     Clock, EventLoop, LoopHandle, TransportError,
-    commit_batcher::CommitBatcher,
+    commit_batcher::batch_commits,
     event_loop::wait_for_events,
     polling::{Poller, shorten_time_slice},
     thread_plan::{LoopSample, ThreadPlanner},
@@ -147,13 +147,12 @@ impl Group<'_> {
         let mut poller = Poller::new(self.is_low_latency);
         let mut buffer = vec![MaybeUninit::uninit(); members.len()];
         let mut ready_tokens = Vec::new();
-        let mut commit_batcher = CommitBatcher::start(members.len());
+        // Split threads are loaded, so one loop's entries would delay the write of another.
+        let shares_writes = members.len() > 1 && members.len() == self.meters.len();
         while !self.must_end.load(Ordering::Acquire)
             && let running = members.iter().filter(|member| member.event_loop.is_some())
             && let Some(deadline) = running.map(|member| member.deadline).min()
         {
-            let has_deferred_jobs = commit_batcher.has_deferred_jobs();
-            let deadline = if has_deferred_jobs { MonotonicTime(0) } else { deadline };
             ready_tokens.clear();
             poller.wait_until(deadline, |timeout| {
                 let events = wait_for_events(&epoll, &mut buffer, timeout)?;
@@ -161,19 +160,11 @@ impl Group<'_> {
                 Ok::<_, TransportError>(!ready_tokens.is_empty())
             })?;
             let woken_at = Clock::read_monotonic_time();
-            if ready_tokens.is_empty() {
-                commit_batcher.submit_jobs();
-            }
-            // Only an event can add to the deferred write, so other work follows its start.
-            let runs_due_members = !has_deferred_jobs || ready_tokens.is_empty();
-            for (token, member) in (0..).zip(&mut members) {
-                if ready_tokens.contains(&token)
-                    || (runs_due_members && member.deadline <= woken_at)
-                {
-                    self.run_member(member)?;
-                    commit_batcher.submit_overdue_jobs(Clock::read_monotonic_time());
-                }
-            }
+            let mut due_members = (0..).zip(&mut members).filter(|(token, member)| {
+                ready_tokens.contains(token) || member.deadline <= woken_at
+            });
+            let mut run_loops = || due_members.try_for_each(|(_, member)| self.run_member(member));
+            if shares_writes { batch_commits(run_loops) } else { run_loops() }?;
         }
         Ok(())
     }

@@ -64,6 +64,12 @@ impl Poller {
     }
 }
 
+/// Polls `has_event` for as long as a [`Poller`] would, and never blocks.
+pub(crate) fn poll_for_event(has_event: impl Fn() -> bool) {
+    let end = Clock::read_monotonic_time() + POLLING_DURATION;
+    let Ok(_) = poll_until(end, &mut |_| Ok::<_, std::convert::Infallible>(has_event()));
+}
+
 fn poll_until<E>(
     end: MonotonicTime,
     wait: &mut impl FnMut(Duration) -> Result<bool, E>,

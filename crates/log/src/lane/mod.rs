@@ -7,8 +7,7 @@
 //! 3. Leaders apply committed entries, and their services propose new ones.
 //! 4. The entries of all replicas go to the WAL in one batch, and to each peer in one frame. A
 //!    leader sends in parallel with its own write, once the agents have answered in this round.
-//! 5. Followers apply committed entries, under load in batches. After phase 4 has queued a write they
-//!    do so in the next poll, while the disk works.
+//! 5. Followers apply committed entries, under load in batches.
 //! 6. After all messages are written, services do a slice of their reads of history and scans.
 //!
 //! Phases 3, 5 and 6 skip each service that has had no event and has reached no deadline. A tick and the
@@ -70,8 +69,6 @@ pub struct Lane {
     versions: NodeVersions,
     next_tick_at: MonotonicTime,
     tick_count: u64,
-    /// Whether the last poll skipped phase 5.
-    are_followers_postponed: bool,
     /// For the replicas' log entries, and on the metadata lane for the node's caches.
     memory_charge: MemoryCharge,
     shutdown: Option<shutdown::Shutdown>,
@@ -112,16 +109,9 @@ impl Lane {
             false => None,
         };
         let leader_deadline = self.poll_services(network, true)?;
-        let write_sequence = self.state.writes.get_write_sequence();
         let replication_deadline = self.flush_output(network);
         self.state.info.has_election = self.replicas.values().any(Replica::is_in_election);
-        self.are_followers_postponed = !self.are_followers_postponed
-            && self.state.writes.get_write_sequence() > write_sequence
-            && self.has_follower_work();
-        let follower_deadline = match self.are_followers_postponed {
-            true => Some(now),
-            false => self.poll_services(network, false)?,
-        };
+        let follower_deadline = self.poll_services(network, false)?;
         network.flush();
         let replicas = self.replicas.values_mut();
         let background_deadline = replicas

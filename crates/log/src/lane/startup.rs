@@ -76,7 +76,6 @@ impl Lane {
             versions: Default::default(),
             next_tick_at: Default::default(),
             tick_count: 0,
-            are_followers_postponed: false,
             shutdown: None,
             is_stopped: false,
             failure: None,

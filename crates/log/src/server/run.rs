@@ -41,7 +41,7 @@ const CONNECTION_MEMORY_PERCENT: usize = 20;
 const TRIM_RESERVE_BYTES: u64 = 32 << 20;
 
 /// A leader's thread needs about this long for a round at 250,000 inputs/s; see journal/data-path.md.
-const LOW_LATENCY_PROPOSAL_INTERVAL: Duration = Duration::from_micros(1024);
+const LOW_LATENCY_PROPOSAL_INTERVAL: Duration = Duration::from_micros(512);
 
 struct SystemJobClock;
 
@@ -111,7 +111,7 @@ pub fn run_node(config: NodeConfig) -> Result<(), NodeError> {
         data_directory: config.data_dir.clone(),
         mark_directory: prepare_mark_directory(&config, &host)?,
         initial_map: Arc::new(config.load_cluster_map()?),
-        wal: WalConfig::new(wal_directory),
+        wal: WalConfig { starts_prewritten: config.low_latency, ..WalConfig::new(wal_directory) },
         replication,
         dispatch: config.get_tuning("dispatch")?,
     };
@@ -129,6 +129,9 @@ pub fn run_node(config: NodeConfig) -> Result<(), NodeError> {
         .iter_mut()
         .for_each(|event_loop| event_loop.set_memory_budget(connection_memory.clone()));
     let pools = JobPools::new();
+    if config.low_latency {
+        pools.enable_commit_polling();
+    }
     let (storage, registration) = create_storage(&config, &memory)?;
     let reserve_storage = storage.clone();
     let spare_bytes = log_config.replication.min_available_bytes;

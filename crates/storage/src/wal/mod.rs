@@ -84,6 +84,9 @@ pub struct WalConfig {
     /// The limit on the frames in flight after [`Wal::allow_concurrent_writes`]. More than two cost CPU
     /// time and gain nothing; see `journal/concurrent-wal-writes.md`.
     pub max_pending_frame_count: usize,
+    /// Whether a new WAL first writes files for `max_retained_bytes`, so that no early commit waits for file system
+    /// metadata. Off, because that takes seconds and a gigabyte. It is for `low_latency`; see `journal/data-path.md`.
+    pub starts_prewritten: bool,
     /// The time between the verifications of two files.
     pub scrub_interval: Duration,
 }
@@ -97,6 +100,7 @@ impl WalConfig {
             reserve_file_size_bytes: 32 << 20,
             max_retained_bytes: 1 << 30,
             max_pending_frame_count: 2,
+            starts_prewritten: false,
             scrub_interval: Duration::from_secs(30),
         }
     }

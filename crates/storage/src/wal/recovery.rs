@@ -291,14 +291,19 @@ pub(super) fn recover_wal(
 
     let file_numbers = list_wal_files(directory, &*file_system)?.into_iter();
     let mut next_file_number = file_numbers.map(|(number, _)| number + 1).max().unwrap_or(0);
-    if next_file_number == 0 {
-        let path = get_file_path(directory, 0);
+    let is_new = next_file_number == 0;
+    let mut add_written_file = |index: &mut Index, size_bytes| {
+        let path = get_file_path(directory, next_file_number);
         let create_file = || {
-            let file = WalFile::create(&*file_system, &path, config.min_file_size_bytes, true)?;
+            let file = WalFile::create(&*file_system, &path, size_bytes, true)?;
             write_zeros(&*file.handle, 0..file.dirty_end).map(|()| WalFile { dirty_end: 0, ..file })
         };
         index.spares.add_file(create_file().map_err(attach_path(&path))?, 0);
-        next_file_number = 1;
+        next_file_number += 1;
+        Ok::<_, WalError>(())
+    };
+    if is_new {
+        add_written_file(&mut index, config.min_file_size_bytes)?;
     }
     let available_bytes =
         file_system.get_available_bytes(directory).map_err(attach_path(directory))?;
@@ -306,6 +311,11 @@ pub(super) fn recover_wal(
     let usable_bytes = available_bytes + index.get_retained_bytes() + spare_bytes;
     config.max_retained_bytes = config.max_retained_bytes.min(usable_bytes / 4);
     config.max_file_size_bytes = config.max_file_size_bytes.min(config.max_retained_bytes / 8);
+    if is_new && config.starts_prewritten {
+        let size_bytes = config.max_file_size_bytes.max(config.min_file_size_bytes);
+        (0..config.max_retained_bytes / size_bytes)
+            .try_for_each(|_| add_written_file(&mut index, size_bytes))?;
+    }
 
     index.spares.set_reserve_file_size(config.reserve_file_size_bytes);
 

@@ -152,6 +152,25 @@ fn recovers_frames_across_scan_windows_and_detects_damage_in_each() {
 }
 
 #[test]
+fn only_a_new_wal_starts_with_prewritten_files() {
+    let disk = MemoryFileSystem::new();
+    let measure_written_spares = |starts_prewritten, directory: &str| {
+        let config = WalConfig {
+            starts_prewritten,
+            max_retained_bytes: 8 << 20,
+            reserve_file_size_bytes: 0,
+            ..WalConfig::new(directory)
+        };
+        let (wal, _) = Wal::open(config, Arc::new(disk.clone()), 7).unwrap();
+        let index = wal.0.index.lock();
+        index.spares.list_files().map(|file| file.written_end >> 20).sum::<u64>()
+    };
+    assert_eq!(measure_written_spares(true, "/prewritten"), 9);
+    assert_eq!(measure_written_spares(false, DIRECTORY), 1);
+    assert!(measure_written_spares(true, DIRECTORY) <= 1, "a restart writes no further file");
+}
+
+#[test]
 fn commits_the_batches_of_all_writers_in_one_frame_and_wakes_each() {
     let (disk, mut harness) = create_log(0);
     let other_executor = ManualExecutor::new();

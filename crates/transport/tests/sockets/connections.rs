@@ -181,3 +181,20 @@ fn blocked_maintenance_jobs_do_not_delay_commit_jobs() {
     assert_eq!(receiver.recv_timeout(EVENT_TIMEOUT), Ok(()));
     barrier.wait();
 }
+
+#[test]
+fn a_polling_pool_runs_concurrent_commit_jobs() {
+    let pools = JobPools::new();
+    pools.enable_commit_polling();
+    let executor = pools.create_executor(std::task::Waker::noop().clone());
+    let (sender, receiver) = mpsc::channel();
+    for job_count in [1, 2, 3].repeat(20) {
+        let barrier = Arc::new(Barrier::new(job_count));
+        for (barrier, sender) in std::iter::repeat_n((barrier, sender.clone()), job_count) {
+            executor
+                .spawn(JobClass::Commit, Box::new(move || sender.send(barrier.wait()).unwrap()));
+        }
+        let results = (0..job_count).map(|_| receiver.recv_timeout(EVENT_TIMEOUT).unwrap());
+        assert_eq!(results.filter(|result| result.is_leader()).count(), 1);
+    }
+}
