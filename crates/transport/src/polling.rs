@@ -90,7 +90,7 @@ fn poll_until<E>(
 
 /// Lets the calling thread preempt others when it wakes, without a larger share of the CPU. Its children
 /// do not inherit that. Linux ignores the request before release 6.12.
-pub(crate) fn shorten_time_slice() {
+pub fn shorten_time_slice() {
     let size_bytes = size_of::<libc::sched_attr>();
     // SAFETY: All zeros is a valid `sched_attr`, and both calls access only `size_bytes` of it.
     let is_done = unsafe {

@@ -77,6 +77,23 @@ impl Readers {
         client.subscribe(app, options).await.context("cannot subscribe")
     }
 
+    /// Runs [`Self::verify_outputs`] on its own thread, because a wait behind the tasks that check
+    /// acknowledgements would count as the cluster's latency. Dropping the future stops that thread.
+    pub async fn verify_outputs_on_thread(self, subscription: Subscription) -> anyhow::Result<()> {
+        let (_cancellation, cancelled) = tokio::sync::oneshot::channel::<()>();
+        let runtime = tokio::runtime::Handle::current();
+        let run_subscriber = move || {
+            tailfold_transport::shorten_time_slice();
+            runtime.block_on(async {
+                tokio::select! {
+                    result = self.verify_outputs(subscription) => result,
+                    _ = cancelled => Ok(()),
+                }
+            })
+        };
+        tokio::task::spawn_blocking(run_subscriber).await?
+    }
+
     /// Passes every output to the verifier. Returns only on an error.
     pub async fn verify_outputs(self, mut subscription: Subscription) -> anyhow::Result<()> {
         let mut findings = Findings::default();
