@@ -1,9 +1,13 @@
 //! The JSON type of a CSV column, which all its cells decide together.
 
+use std::borrow::Cow;
+
 use serde::{Deserialize, Serialize};
 
 /// A longer integer is an identifier, such as a card number. A time in milliseconds has 13 digits.
 const MAX_INTEGER_DIGITS: usize = 13;
+const GROUP_SEPARATORS: [char; 6] = ['.', ',', ' ', '\'', '\u{a0}', '\u{202f}'];
+const MINUS_SIGN: char = '\u{2212}';
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum ColumnType {
@@ -43,6 +47,41 @@ fn parse_number(cell: &str) -> Option<Number> {
     is_valid.then_some(Number { separator, may_be_grouped, has_exponent })
 }
 
+/// Returns the digits of an integer in which one separator groups thousands, and that separator.
+fn remove_groups(integer: &str) -> Option<(String, char)> {
+    let separator = integer.chars().find(|character| GROUP_SEPARATORS.contains(character))?;
+    let has_valid_length = |(index, group): (usize, &str)| {
+        group.len() == 3 || (index == 0 && (1..3).contains(&group.len()))
+    };
+    let digits = String::from_iter(integer.split(separator));
+    let is_valid = integer.split(separator).enumerate().all(has_valid_length)
+        && split_digits(digits.as_bytes()).1.is_empty();
+    is_valid.then_some((digits, separator))
+}
+
+/// Removes the formatting of a number that has one meaning in every locale: a typographic minus sign, and
+/// thousands separators before a fraction, as in `1,250.50`.
+fn normalize_number(cell: &str) -> Cow<'_, str> {
+    if parse_number(cell).is_some() {
+        return cell.into();
+    }
+    let unsigned = cell.strip_prefix(['-', MINUS_SIGN]);
+    let (sign, unsigned) = unsigned.map_or(("", cell), |unsigned| ("-", unsigned));
+    let (integer, fraction) = unsigned.split_at(unsigned.rfind(['.', ',']).unwrap_or(0));
+    match remove_groups(integer).filter(|(_, separator)| !fraction.starts_with(*separator)) {
+        Some((digits, _)) => format!("{sign}{digits}{fraction}").into(),
+        None => format!("{sign}{unsigned}").into(),
+    }
+}
+
+/// Returns whether `cell` can be a number in a spreadsheet's format, such as `1,250`, `(3)` or `3-`.
+fn may_be_number(cell: &str) -> bool {
+    let negative = cell.strip_prefix('(').and_then(|rest| rest.strip_suffix(')'));
+    let negative = negative.or(cell.strip_suffix('-'));
+    remove_groups(negative.unwrap_or(cell).trim_start_matches(['-', MINUS_SIGN])).is_some()
+        || negative.is_some_and(|number| parse_number(&normalize_number(number)).is_some())
+}
+
 fn parse_boolean(cell: &str) -> Option<&'static str> {
     ["true", "false"].into_iter().find(|name| cell.eq_ignore_ascii_case(name))
 }
@@ -57,10 +96,7 @@ pub fn is_rounded_number(cell: &str) -> bool {
 /// Returns whether `cell` looks like a long identifier that was formatted as a quantity, with a
 /// fraction of zeros or with thousands separators. An IP address has too few groups.
 pub fn is_formatted_number(cell: &str) -> bool {
-    let (first, mut groups) = (
-        split_digits(cell.as_bytes()).0.len(),
-        cell.split(['.', ',', ' ', '\'', '\u{a0}', '\u{202f}']),
-    );
+    let (first, mut groups) = (split_digits(cell.as_bytes()).0.len(), cell.split(GROUP_SEPARATORS));
     if first == 0 || groups.next().is_none_or(|group| group.len() != first) {
         return false;
     }
@@ -86,7 +122,7 @@ pub struct ColumnSurvey {
     is_separator_decimal: bool,
     /// The first cell whose separator could group thousands, and the offset of its row.
     ambiguous_cell: Option<(usize, String)>,
-    /// The first cell such as `NaN`. If all others are numbers, it must not turn them into text.
+    /// The first cell such as `NaN` or `(3)`. If all others are numbers, it must not turn them into text.
     missing_cell: Option<(usize, String)>,
 }
 
@@ -100,15 +136,16 @@ impl ColumnSurvey {
         if cell.is_empty() || self.column_type == Some(ColumnType::Text) {
             return Ok(());
         }
-        if !self.is_fixed && is_missing_number(cell) {
-            self.missing_cell.get_or_insert_with(|| (offset, cell.into()));
-            return Ok(());
-        }
-        let number = parse_number(cell).filter(|number| {
+        let number = parse_number(cell).or_else(|| parse_number(&normalize_number(cell)));
+        let number = number.filter(|number| {
             number.separator.is_none_or(|separator| {
                 separator != delimiter && *self.separator.get_or_insert(separator) == separator
             })
         });
+        if number.is_none() && !self.is_fixed && (is_missing_number(cell) || may_be_number(cell)) {
+            self.missing_cell.get_or_insert_with(|| (offset, cell.into()));
+            return Ok(());
+        }
         if let Some(Number { separator: Some(separator), may_be_grouped, .. }) = number {
             // A locale with decimal commas delimits by semicolons, and one with decimal points by commas.
             let is_usual = (separator == b',') == (delimiter == b';');
@@ -163,6 +200,7 @@ impl ColumnType {
             Self::Text => serde_json::to_writer(json, cell).expect("a vector accepts every write"),
             _ if cell.is_empty() => json.extend_from_slice(b"null"),
             Self::Number => {
+                let cell = normalize_number(cell);
                 json.extend(cell.bytes().map(|byte| if byte == b',' { b'.' } else { byte }))
             }
             Self::Boolean => json.extend(cell.bytes().map(|byte| byte.to_ascii_lowercase())),

@@ -64,6 +64,32 @@ fn each_way_to_save_a_file_gives_the_same_version() {
 }
 
 #[test]
+fn a_formatted_number_does_not_turn_its_column_into_text() {
+    let read_cells = |delimiter: char, cells: [&str; 2]| {
+        let file = "id,x\na,\"A\"\nb,\"B\"\n".replace(',', &delimiter.to_string());
+        let file = file.replace('A', cells[0]).replace('B', cells[1]);
+        let rows = RowSet::parse(file.as_bytes(), None).map_err(|error| error.to_string())?;
+        let read_cell = |key| read_value(&rows, key)[r#"{"id":"a","x":"#.len()..].replace('}', "");
+        Ok::<_, String>(["a", "b"].map(read_cell).join(" "))
+    };
+    for (delimiter, cells, expected) in [
+        (',', ["0.5", "1,250.50"], "0.5 1250.50"),
+        (',', ["-12,345,678.125", "1'250.5"], "-12345678.125 1250.5"),
+        (';', ["1.250,5", "\u{2212}1\u{a0}250,5"], "1250.5 -1250.5"),
+        (',', ["\u{2212}3", "7"], "-3 7"),
+        (',', ["1,250", "3,500"], r#""1,250" "3,500""#),
+        (',', ["1.2", "1.200.3"], r#""1.2" "1.200.3""#),
+        (',', ["10.100.100.100", "host"], r#""10.100.100.100" "host""#),
+    ] {
+        assert_eq!(read_cells(delimiter, cells).unwrap(), expected);
+    }
+    for cell in ["1,250", "-1 250 000", "(3.5)", "(1,250.5)", "3-"] {
+        let message = read_cells(',', ["7", cell]).unwrap_err();
+        assert!(message.starts_with("line 3: column \"x\": expected a number"), "{message}");
+    }
+}
+
+#[test]
 fn json_lines_keep_their_text() {
     let file =
         "\u{feff}{\"id\": 4111111111111111111, \"x\": 1.10}\r\n\r\n{\"x\":[],\"id\":\"\\u00e9\"}";
