@@ -534,31 +534,39 @@ class Client:
                     raise
 
     def publish_table(
-        self, app: str, table: str, content: bytes, *, key_field: str | None = None
+        self,
+        app: str,
+        table: str,
+        content: bytes,
+        *,
+        key_field: str | None = None,
+        format: Literal["rows", "raw"] = "rows",
     ) -> int:
         """Creates or replaces a table, and returns its version once every new input reads it.
 
-        `content` is CSV or JSON Lines with the field `key_field`. Without that, the table is raw.
+        `content` is CSV or JSON Lines with the field `key_field`, or any bytes with `format="raw"`.
         """
-        table_format = "raw" if key_field is None else None
-        path = _build_table_path(app, table, key_field=key_field, format=table_format)
+        path = _build_table_path(app, table, key_field=key_field, format=format)
         return self._change_table("PUT", path, content)
 
     def update_table(
         self,
         app: str,
         table: str,
-        rows: bytes | Iterable[dict[str, Any]] = b"",
+        rows: bytes | str | dict[str, Any] | Iterable[dict[str, Any]] = b"",
         *,
         delete: str | Sequence[str] = (),
     ) -> int:
         """Adds or replaces whole `rows` and deletes the keys in `delete`. Returns the new version.
 
-        Bytes are a file of CSV or JSON Lines.
+        Bytes or text are the content of a file of CSV or JSON Lines, and a `dict` is one row.
         """
-        if not isinstance(rows, bytes):
-            rows = "".join(json.dumps(row, allow_nan=False) + "\n" for row in rows).encode()
-        return self._change_table("PATCH", _build_table_path(app, table, delete=delete), rows)
+        if not isinstance(rows, bytes | str):
+            # `dict` refuses an item that is no row, whose JSON could be read as a line of CSV.
+            items = [rows] if isinstance(rows, dict) else map(dict, rows)
+            rows = "".join(json.dumps(row, allow_nan=False) + "\n" for row in items)
+        body = rows.encode() if isinstance(rows, str) else rows
+        return self._change_table("PATCH", _build_table_path(app, table, delete=delete), body)
 
     def restore_table(self, app: str, table: str, version: int) -> int:
         """Makes the content of `version` current again. Returns the new version."""
