@@ -77,6 +77,15 @@ pub enum PauseCause {
 }
 
 impl PauseCause {
+    /// Returns the name of the table whose absence is the cause, with the escapes of the fault's reason.
+    pub fn find_unknown_table(&self) -> Option<&str> {
+        let Self::Fault { kind: FaultKind::Table, reason, .. } = self else { return None };
+        reason
+            .strip_prefix(crate::fault::UNKNOWN_TABLE_PREFIX)?
+            .strip_prefix('"')?
+            .strip_suffix('"')
+    }
+
     pub fn get_name(&self) -> &'static str {
         match self {
             Self::Operator => "operator",

@@ -249,6 +249,11 @@ pub(super) fn diagnose_pause(app: &str, info: &WorkloadInfo) -> Option<Problem> 
             "Deploy a module that ends the loop, which then processes the waiting messages. If the \
              messages end by themselves, run `tailfold resume {app}`."
         ),
+        PauseCause::Fault { .. } if let Some(table) = cause.find_unknown_table() => format!(
+            "Publish the table with `tailfold table publish {app} {} FILE` and run `tailfold resume \
+             {app} {key}`, or deploy a module that does not read it.",
+            quote_argument(table)
+        ),
         PauseCause::Fault { timer_id, .. } => {
             let subject = if timer_id.is_some() { "timer" } else { "input" };
             format!(

@@ -144,9 +144,16 @@ async fn describe_remaining_pause(
         Some(key) => Vec::from_iter(client.describe_workload(app_id, key).await?),
         None => client.list_incidents(app_id, Incident::Paused).await?,
     };
-    let mut causes = (workloads.iter())
+    let causes = (workloads.iter())
         .filter_map(|info| Some((&info.key, &info.pause.as_ref()?.cause)))
         .filter(|(_, cause)| !matches!(cause, PauseCause::Operator | PauseCause::MessageLoop));
+    let tables = match causes.clone().any(|(_, cause)| cause.find_unknown_table().is_some()) {
+        true => client.list_tables(app).await?,
+        false => Vec::new(),
+    };
+    let is_published = |name: &str| tables.iter().any(|table| table.name == name);
+    let mut causes =
+        causes.filter(|(_, cause)| !cause.find_unknown_table().is_some_and(is_published));
     Ok(causes.next().map(|(key, cause)| {
         format!(
             "{} workloads pause again, because their causes remain; `tailfold status {app} KEY` \
