@@ -175,16 +175,24 @@ impl Client {
     ) -> Result<TableReport, Error> {
         let request_digest = Digest::from_content(&number.to_le_bytes());
         let writer = self.create_table_writer((app_name, name), request_digest, actor).await?;
-        let set = writer.reader.view.sets.open_set(&writer.find_version(number).await?);
+        let installed = writer.reader.fetch_installed().await?.set;
+        let latest =
+            installed.tables.get(name).ok_or_else(|| build_unknown_table_error(name))?.number;
+        let found = self.find_table_version(&writer.reader, name, number).await?;
+        let (set, reader) =
+            found.filter(|(set, _)| set.tables[name].number == number).ok_or_else(|| {
+                Error::NotFound(format!(
+                    "a retained version {number} of table {name:?}, whose latest is {latest},"
+                ))
+            })?;
+        let set = reader.view.sets.open_set(&set);
         let table = set.find_table(name).expect("the set has the version");
-        let content = writer
-            .reader
-            .read_set(&set, || Ok((table.get_summary()?, table.list_blobs()?)))
-            .await?;
+        let content =
+            reader.read_set(&set, || Ok((table.get_summary()?, table.list_blobs()?))).await?;
         let mut inline = Vec::new();
         for &digest in content.1.iter().filter(|digest| set.set.inline_blocks.contains_key(digest))
         {
-            inline.push(Blob { digest, content: writer.reader.fetch_block(&set, digest).await? });
+            inline.push(Blob { digest, content: reader.fetch_block(&set, digest).await? });
         }
         let report =
             writer.commit_version(TableAction::Revert { number }, content, &inline).await?;
@@ -193,32 +201,6 @@ impl Client {
 }
 
 impl TableWriter<'_> {
-    /// Returns a retained set with the version `number` of the table, by a binary search.
-    async fn find_version(&self, number: u64) -> Result<TableSet, Error> {
-        let (installed, name) = (self.reader.fetch_installed().await?.set, self.name);
-        let latest =
-            installed.tables.get(name).ok_or_else(|| build_unknown_table_error(name))?.number;
-        let (mut low, mut high, mut found) = (0, installed.id + 1, None);
-        // The last such set needs the fewest old records.
-        while low < high
-            && let middle = low.midpoint(high)
-            && let Some(record) = self.reader.find_record(middle).await?
-        {
-            let version = record.set.tables.get(name).map(|version| version.number);
-            if version > Some(number) {
-                high = middle.min(record.previous_id + 1);
-            } else {
-                low = record.set.id + 1;
-                found = (version == Some(number)).then_some(record.set);
-            }
-        }
-        found.ok_or_else(|| {
-            Error::NotFound(format!(
-                "a retained version {number} of table {name:?}, whose latest is {latest},"
-            ))
-        })
-    }
-
     /// Stores `new_blocks`, and returns once every shard has the version. Returns `None` once the reader's
     /// shard has the version that has preceded an update.
     async fn commit_version(

@@ -2,6 +2,7 @@
 
 mod changes;
 mod reader;
+mod versions;
 
 use std::sync::Arc;
 
@@ -110,28 +111,6 @@ impl Client {
             .iter()
             .map(|(name, version)| TableReport::new(name, version))
             .collect())
-    }
-
-    /// Returns at most `limit` retained versions of a table, newest first.
-    pub async fn list_table_versions(
-        &self,
-        app_name: &str,
-        name: &str,
-        limit: usize,
-    ) -> Result<Vec<TableReport>, Error> {
-        let reader = self.create_table_reader(app_name).await?;
-        let current = reader.fetch_installed().await?.set.tables.remove(name);
-        let mut versions = vec![current.ok_or_else(|| build_unknown_table_error(name))?];
-        while versions.len() < limit
-            && let created_at = versions[versions.len() - 1].created_at
-            && let Some(first) = reader.find_record(created_at.get_unsigned_micros()).await?
-            && let Some(previous) = reader.find_record(first.previous_id).await?
-            && let Some(version) =
-                previous.set.tables.get(name).filter(|older| older.created_at < created_at)
-        {
-            versions.push(*version);
-        }
-        Ok(versions.iter().map(|version| TableReport::new(name, version)).collect())
     }
 
     /// Looks up `key` in the current version of a table, or in the one that inputs read at `time`.

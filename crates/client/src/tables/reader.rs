@@ -33,6 +33,10 @@ impl TableReader {
         Self { client: client.clone(), shard, app, view }
     }
 
+    pub(super) fn with_shard(&self, shard: GroupId) -> Self {
+        Self { shard, view: Arc::new(TableView::new(self.view.sets.clone())), ..self.clone() }
+    }
+
     pub(super) fn get_address(&self) -> (AppId, GroupId) {
         (self.app, self.shard)
     }

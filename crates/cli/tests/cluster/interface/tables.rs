@@ -1,5 +1,7 @@
 //! Shared tables: their changes, and the folds and replays that read them.
 
+use std::{cell::Cell, collections::BTreeMap};
+
 use futures_util::future::join_all;
 use serde_json::{Value, json};
 use tailfold_protocol::{Role, archive::ArchiveConfig};
@@ -166,6 +168,49 @@ async fn concurrent_and_repeated_updates_lose_nothing() {
     );
 }
 
+/// Each shard installs other versions of concurrent publications.
+#[tokio::test]
+async fn lists_and_restores_every_version_that_an_input_has_read() {
+    let fixture = Fixture::start().await;
+    deploy_module(&fixture).await;
+    publish_rates(&fixture, "EUR,0\n").await;
+    let (is_publishing, fixture) = (Cell::new(true), &fixture);
+    let publish_series = async |publisher: u32| {
+        for rate in (1..=12).map(|index| publisher * 100 + index) {
+            let target = format!("PUT {APP}/tables/rates?key_field=code");
+            fixture.send(&target, format!("code,rate\nEUR,{rate}\n")).await.parse_json();
+        }
+    };
+    let publish_all = async {
+        join_all((0..12).map(publish_series)).await;
+        is_publishing.set(false);
+    };
+    let read_versions = async |index: u32| {
+        while is_publishing.get() {
+            fixture
+                .send(&format!("POST {APP}/workloads/w{index}/inputs"), "EUR")
+                .await
+                .parse_json();
+        }
+        fetch_rate(fixture, &format!("w{index}"), "EUR").await;
+        let command = format!("export fx w{index} w{index}.tfx --json");
+        fixture.run_command(&command, "").await.parse_json()["tables"].take()
+    };
+    let (_, exports) = tokio::join!(publish_all, join_all((0..16).map(read_versions)));
+    let collect_digests = |lists: &[Value]| {
+        let versions = lists.iter().flat_map(|list| list.as_array().unwrap());
+        BTreeMap::from_iter(
+            versions.map(|entry| (entry["version"].as_u64().unwrap(), entry["digest"].clone())),
+        )
+    };
+    let listed = collect_digests(&[change_table(fixture, "list fx rates --limit 999", "").await]);
+    for (number, digest) in collect_digests(&exports) {
+        assert_eq!(listed.get(&number), Some(&digest), "version={number}");
+        let target = format!("POST {APP}/tables/rates/restore?version={number}");
+        assert_eq!(fixture.send(&target, "").await.parse_json()["digest"], digest);
+    }
+}
+
 #[tokio::test]
 async fn publishing_an_unknown_table_lets_its_paused_reader_resume() {
     let fixture = Fixture::start().await;
@@ -174,9 +219,13 @@ async fn publishing_an_unknown_table_lets_its_paused_reader_resume() {
     let is_paused =
         async || fixture.get(&format!("{APP}/workloads/w")).await.text.contains("unknown table");
     wait_until("the workload pauses", is_paused).await.unwrap();
+    let status = fixture.run_command("status fx w", "").await;
+    assert!(status.text.contains("tailfold table publish fx rates FILE"), "{status:?}");
     publish_rates(&fixture, "EUR,1\n").await;
     publish_rates(&fixture, "EUR,2\n").await;
-    fixture.run_command("resume fx w", "").await.get_text();
+    let reply = fixture.run_command("resume fx w", "").await;
+    reply.get_text();
+    assert!(!reply.stderr.contains("pause again"), "{reply:?}");
     assert_eq!(fetch_rate(&fixture, "w", "EUR").await, 2);
     let outputs = fixture.run_command("read fx w", "").await;
     let rates = outputs
