@@ -71,3 +71,28 @@ With those changes, two thirds of the late outputs were in the lost zone, whose 
 - **A new leader did not know the standbys.** A third of the shards have one then, and restored their largest states from nothing. Each bucket's standby is now replicated. It also makes a move of a large state free.
 - **The smallest state went first,** and busy states tend to be large. They then also had the longest backlog to fold. The order is now by bytes for each waiting input.
 - **100 to 150 workloads got a second owner** while they waited for their restore, from a budget that had filled before the fault. They were the largest.
+
+## The result
+
+Commit 880a0c43 has the chosen rules and those three fixes. One run at 50,000 inputs/s, with the seed of the earlier two:
+
+| Late outputs | Before | The switches | 880a0c43 |
+|---|---|---|---|
+| Without an event | 1.0% | 0.4% | 0.1% to 0.4% |
+| While the first snapshots are uploaded | 4.0% | 1.2% | 1.8% |
+| The lost zone's first and second 10 s | 38%, 27% | 27%, 11% | 26%, 5% |
+| The rolling restart | 2.8% | 1.9% | 1.5% |
+| The deployment's first 10 s | 4.7% | 2.6% | 2.4% |
+| The whole 215 s | 5.5% | 3.0% | 2.8% |
+| The slowest output | 7.0 s | 10.2 s | 5.7 s |
+| Agents: own CPU time, idle | 46%, 37% | 41%, 48% | 42%, 46% |
+
+The other cluster published a table of 10 million rows and a model of 20 MB, with one update a second and no fault. It had 99.5% on time, also during the publication. The rows took 94 s, because
+100 agents each fetched 740 MB from three log nodes. The model took 15 s, and an update 104 ms at the median and 311 ms at most.
+
+## What stands in the way
+
+- The lost zone's states need 5 s at the 230 MB/s that a log node then sent. The table's transfer reached 540 MB/s on the same links with 1% late, so the limit is probably the restore window of 2 MiB at a round
+  trip of 8 ms, and not the link. A larger window was not tried, and would lengthen the queue on a slow link.
+- A log node's restart and its zone's return each made 10% to 15% late for 2 s. They were not traced.
+- Large states migrate for seconds after a deployment.

@@ -84,8 +84,8 @@ BUGS = [
     Bug(
         "track-across-a-migration",
         "runtime/src/workload.rs",
-        "self.stop_tracking();",
-        "if !IS_PLANTED { self.stop_tracking(); }",
+        "self.stop_tracking();\n        self.fault_detail = None;",
+        "if !IS_PLANTED { self.stop_tracking(); } self.fault_detail = None;",
         "releases",
     ),
     # No output depends on this word. Without the simulator's own comparisons, only a new owner's
