@@ -74,3 +74,5 @@ Neither was changed.
 The simulator runs each job at once, so no two writes overlapped. A commit job now asks its executor whether to yield between placing a
 frame and writing it. The simulator says so for a quarter of the jobs, and the WAL's property test for all. That test runs the jobs in a random order, tears all writes
 in flight, and interrupts recoveries.
+
+A second property test adds full disks, failed writes, rewrites, erasures and releases while frames are in flight. It found no loss in 20,000 runs of 20 crashes.

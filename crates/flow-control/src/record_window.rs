@@ -153,6 +153,15 @@ mod tests {
     }
 
     #[test]
+    fn keeps_a_link_busy_whose_queue_reaches_the_target_delay() {
+        for (bytes_per_second, min_duration_s) in [(5_000_000, 40.0), (100_000_000, 2.0)] {
+            let (duration, max_latency) = run_burst(bytes_per_second, Duration::from_millis(3));
+            assert!(duration.as_secs_f64() < 1.01 * min_duration_s, "duration={duration:?}");
+            assert!(max_latency < Duration::from_millis(130), "max_latency={max_latency:?}");
+        }
+    }
+
+    #[test]
     fn a_command_that_does_not_commit_blocks_the_others_only_for_a_while() {
         let (window, start) = (RecordWindow::default(), MonotonicTime(0));
         let charge = window.charge_command(start, RECORD_BYTES, Duration::ZERO);

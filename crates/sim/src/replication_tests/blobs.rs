@@ -73,6 +73,20 @@ impl Simulation {
         let path = Path::new(DATA_DIRECTORY).join(BLOB_DIRECTORY).join(name);
         self.world.get_host(node).disk.fail_path(&path, EIO);
     }
+
+    /// Restarts `node` after a power loss, and requires it to fetch `module` once that can be written.
+    fn require_blob_after_power_loss(
+        &mut self,
+        node: NodeId,
+        module: &[u8],
+    ) -> Result<(), Violation> {
+        self.world.cut_power(node);
+        self.start_node(node)?;
+        self.set_blob_write_failure(node, None);
+        self.require_convergence()?;
+        assert!(self.is_blob_intact(node, &get_blob_path(module)));
+        Ok(())
+    }
 }
 
 #[test]
@@ -131,13 +145,7 @@ fn a_follower_accepts_no_entry_before_it_has_the_blob() {
         simulation.require_append_latency(10 * SECOND, 250)?;
         let stalled_voters = simulation.fetch_status(nodes[0])?.unwrap().stalled_voters;
         assert_eq!(stalled_voters, [late]);
-        simulation.world.cut_power(late);
-        simulation.start_node(late)?;
-
-        simulation.set_blob_write_failure(late, None);
-        simulation.require_convergence()?;
-        assert!(simulation.is_blob_intact(late, &get_blob_path(&module)));
-        Ok(())
+        simulation.require_blob_after_power_loss(late, &module)
     });
 }
 
@@ -153,13 +161,7 @@ fn a_follower_installs_no_checkpoint_before_it_has_the_blob() {
         simulation.start_node(late)?;
         simulation.wait_for_message(late, |body| matches!(body, RaftBody::Compacted { .. }))?;
         simulation.measure_append_latency(5 * SECOND)?;
-        simulation.world.cut_power(late);
-        simulation.start_node(late)?;
-
-        simulation.set_blob_write_failure(late, None);
-        simulation.require_convergence()?;
-        assert!(simulation.is_blob_intact(late, &get_blob_path(&module)));
-        Ok(())
+        simulation.require_blob_after_power_loss(late, &module)
     });
 }
 

@@ -127,13 +127,25 @@ fn a_leader_with_frequent_retransmissions_is_replaced() {
         nodes.iter().for_each(|node| simulation.world.kill_process(*node));
         nodes.iter().try_for_each(|node| simulation.start_node(*node))?;
         simulation.measure_append_latency(6 * SECOND)?;
-        simulation.world.network.added_delays.insert(simulation.get_leader(), (200 * MS, 0.05));
+        let leader = simulation.get_leader();
+        simulation.world.network.added_delays.insert(leader, (200 * MS, 0.05));
         // Appends that wait for each other stop at each loss, and with them the evidence of losses.
         let mut load = OpenLoad::new(250, 0);
         load.run_appends(simulation, 2 * SECOND)?;
         assert!(load.take_latencies(simulation)[2] < SECOND);
+        assert_ne!(simulation.get_leader(), leader);
         let latency = simulation.run_continuous_appends(8 * SECOND)?;
         assert!(latency < 50 * MS, "an append took {latency:?}");
+        Ok(())
+    });
+}
+
+#[test]
+fn sequential_appends_also_reveal_a_leader_with_frequent_retransmissions() {
+    run_scenario(3, 3, |simulation, nodes| {
+        simulation.world.network.added_delays.insert(nodes[0], (200 * MS, 0.05));
+        assert!(simulation.run_continuous_appends(10 * SECOND)? < SECOND);
+        assert_ne!(simulation.get_leader(), nodes[0]);
         Ok(())
     });
 }

@@ -57,7 +57,7 @@ pub(super) struct Pipeline {
     /// Every frame before this one is durable and acknowledged.
     first_pending_sequence: u64,
     pending_frames: VecDeque<PendingFrame>,
-    idle_encoders: Vec<FrameEncoder>,
+    pub idle_encoders: Vec<FrameEncoder>,
     /// Whether the last acknowledged frame needs a successor. That proves a payload to be complete.
     /// And recovery would look for an expired file if the frame that retired it were damaged.
     pub is_tail_unsealed: bool,
@@ -105,8 +105,6 @@ impl Pipeline {
         batches: &mut Vec<Batch>,
         version: u32,
     ) -> Result<Placement, WalError> {
-        let mut encoder = self.idle_encoders.pop().unwrap_or_default();
-        encoder.encode_records(list_records(batches));
         let index = shared.index.lock();
         let sequence = self.first_pending_sequence + self.pending_frames.len() as u64;
         let first_retained_sequence = index.find_first_needed_sequence().unwrap_or(sequence);
@@ -117,6 +115,12 @@ impl Pipeline {
             (current.file.clone(), last_end.unwrap_or(current.written_bytes))
         });
         drop(index);
+        // During a slow write, each submission would otherwise encode all queued batches in vain.
+        if !self.is_empty() && current.as_ref().is_none_or(|(file, end)| *end >= file.written_end) {
+            return Ok(Placement::Blocked);
+        }
+        let mut encoder = self.idle_encoders.pop().unwrap_or_default();
+        encoder.encode_records(list_records(batches));
         let reserved_bytes =
             if can_retire_files && batches.is_empty() { 0 } else { RESERVED_BYTES };
         let size_bytes = encoder.get_padded_size_bytes() + reserved_bytes;

@@ -1,5 +1,6 @@
 //! The WAL on an in-memory disk, under crashes, power loss and damage.
 
+mod combined_faults;
 mod concurrent_writes;
 
 use std::sync::atomic::Ordering;
@@ -60,6 +61,10 @@ impl Harness {
 
     fn open(disk: &MemoryFileSystem) -> Result<(Self, Recovery), WalError> {
         Self::open_in(Path::new(DIRECTORY), Arc::new(disk.clone()))
+    }
+
+    fn get_durable_ticket(&self) -> u64 {
+        self.wal.0.durable_ticket.load(Ordering::Relaxed)
     }
 
     fn run_jobs(&mut self) -> Result<Ticket, WalError> {
@@ -432,23 +437,24 @@ fn count_recovered_entries(disk: &MemoryFileSystem) -> usize {
 
 #[test]
 fn waits_for_space_if_a_write_to_allocated_space_fails() {
-    // The frame of two blocks follows in the current file, or starts another.
-    let cases = [2, 7].into_iter().flat_map(|count| [(count, 0), (count, 1)]);
-    for ((entry_count, block_count), seed) in
+    // The frame of two blocks follows in the current file, or starts another. Nine sectors make it valid.
+    let cases = [2, 7].into_iter().flat_map(|count| [(count, 0), (count, 8), (count, 9)]);
+    for ((entry_count, sector_count), seed) in
         cases.flat_map(|case| (0..8).map(move |seed| (case, seed)))
     {
         let (disk, mut harness) = create_log(entry_count);
         harness.advance_time(1).unwrap();
-        disk.set_writable_bytes(Some(block_count * BLOCK_SIZE_BYTES as u64));
+        disk.set_writable_bytes(Some(sector_count * 512));
         let entries = vec![create_entry(entry_count + 1, 1, BLOCK_SIZE_BYTES)];
         let ticket = harness.writer.submit(vec![Record::Entries { group: GROUP, entries }]);
         assert_eq!(harness.advance_time(1).unwrap(), Ticket(entry_count));
         assert!(harness.wal.is_out_of_space());
-        disk.set_writable_bytes(None);
         if seed == 0 {
+            // The retry needs space only for the frame.
+            disk.set_writable_bytes(Some(2 * BLOCK_SIZE_BYTES as u64));
             assert_eq!(harness.advance_time(1).unwrap(), ticket);
         }
-        let durable_count = harness.wal.0.durable_ticket.load(Ordering::Relaxed);
+        let durable_count = harness.get_durable_ticket();
         disk.lose_power(seed);
         assert!((durable_count..=ticket.0).contains(&(count_recovered_entries(&disk) as u64)));
     }

@@ -96,10 +96,16 @@ fn a_follower_catches_up_on_a_link_that_is_nearly_full() -> Result<(), Violation
     simulation.require_convergence()
 }
 
-#[test]
-fn a_node_is_rebuilt_from_limited_disks_without_delaying_appends() -> Result<(), Violation> {
+fn require_rebuild_without_delays(seed: u64) -> Result<(), Violation> {
     const DISK_RATE: u64 = 125_000_000;
-    let mut simulation = start_loaded_cluster(0, 3)?;
+    const MAX_P99_LATENCY: Duration = Duration::from_millis(20);
+    let mut simulation = start_loaded_cluster(seed, 3)?;
+    // A simulated disk runs a merge or a scrub as one request of up to 40 ms. The longest of those
+    // would determine the p99, with or without a rebuild.
+    let config = &mut simulation.world.config;
+    (config.store.merge_fan_in, config.store.final_segment_size_bytes) = (1000, 1 << 30);
+    config.wal.scrub_interval = 3600 * SECOND;
+    simulation.restart_servers_with_config()?;
     let nodes = simulation.list_log_nodes();
     OpenLoad::new(INPUTS_PER_SECOND, 32 << 10).run_appends(&mut simulation, 8 * SECOND)?;
     simulation.world.limit_bandwidth(None, Some(Device::new_disk(DISK_RATE, 3000)));
@@ -113,9 +119,17 @@ fn a_node_is_rebuilt_from_limited_disks_without_delaying_appends() -> Result<(),
     simulation.start_node(nodes[0])?;
     let duration = simulation.measure_catch_up(&mut load, &nodes[..1], 60 * SECOND)?;
     let latencies = load.take_latencies(&simulation);
-    assert!(latencies[1] < 2 * normal[1], "latencies={latencies:.0?}, normally {normal:.0?}");
-    assert!(duration < 10 * SECOND, "the rebuild took {duration:.1?}");
+    assert!(
+        latencies[0] < 2 * normal[0] && latencies[1] < MAX_P99_LATENCY,
+        "seed {seed}: latencies={latencies:.0?}, normally {normal:.0?}"
+    );
+    assert!(duration < 10 * SECOND, "seed {seed}: the rebuild took {duration:.1?}");
     simulation.require_convergence()
+}
+
+#[test]
+fn a_node_is_rebuilt_from_limited_disks_without_delaying_appends() -> Result<(), Violation> {
+    (0..SEED_COUNT).try_for_each(require_rebuild_without_delays)
 }
 
 #[test]

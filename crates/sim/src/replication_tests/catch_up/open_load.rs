@@ -31,7 +31,7 @@ pub fn start_loaded_cluster(seed: u64, log_node_count: u32) -> Result<Simulation
     config.dispatch.takeover_policy = tailfold_dispatch::TakeoverPolicy::LeaseOnly;
     config.replication =
         ReplicationConfig { max_log_tail_bytes: Some(64 << 20), ..ReplicationConfig::default() };
-    // No segment is merged, which no budget covers either.
+    // Each segment is final after one merge of its own.
     config.store = StoreConfig {
         seal_size_bytes: 1 << 20,
         final_segment_size_bytes: 1 << 19,
@@ -43,12 +43,19 @@ pub fn start_loaded_cluster(seed: u64, log_node_count: u32) -> Result<Simulation
         max_retained_bytes: 64 << 20,
         ..config.wal.clone()
     };
-    let nodes = simulation.list_servers();
-    nodes.iter().for_each(|node| simulation.world.kill_process(*node));
-    nodes.iter().try_for_each(|node| simulation.start_node(*node))?;
-    simulation.require_progress()?;
-    simulation.run_for(4 * SECOND)?;
+    simulation.restart_servers_with_config()?;
     Ok(simulation)
+}
+
+impl Simulation {
+    /// Applies a change of `world.config`, and waits until the leaders have settled.
+    pub(super) fn restart_servers_with_config(&mut self) -> Result<(), Violation> {
+        let nodes = self.list_servers();
+        nodes.iter().for_each(|node| self.world.kill_process(*node));
+        nodes.iter().try_for_each(|node| self.start_node(*node))?;
+        self.require_progress()?;
+        self.run_for(4 * SECOND)
+    }
 }
 
 /// The acknowledgement times of appends that do not wait for each other.

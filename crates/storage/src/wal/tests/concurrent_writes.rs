@@ -21,10 +21,6 @@ impl Harness {
         self.executor.set_yielding(false);
         Some(self.executor.take_job()?.1)
     }
-
-    fn get_durable_ticket(&self) -> u64 {
-        self.wal.0.durable_ticket.load(Ordering::Relaxed)
-    }
 }
 
 /// Returns a log with one entry, and the writes of the entries 2 to 4.
@@ -112,6 +108,7 @@ fn keeps_one_frame_in_flight_in_space_that_is_only_allocated() {
     harness.wal.0.index.lock().files.get_mut(&1).unwrap().file.written_end = 0;
     let write = harness.begin_write(2, 1).unwrap();
     assert!(harness.begin_write(3, 1).is_none());
+    assert!(harness.wal.0.pipeline.lock().idle_encoders.is_empty(), "a blocked frame was encoded");
     write();
     assert_eq!((harness.get_durable_ticket(), count_recovered_entries(&disk)), (3, 3));
 }
