@@ -46,3 +46,18 @@ A profile of the command on a busy machine is flat: 9% in `try_transaction`, 8% 
 belongs to no history, and could be omitted.
 
 Modules import the host functions in groups, so one that only reads tables or its key counts as having effects, and is always folded twice.
+
+## An independent test
+
+A guest with timers, messages and a fee ran on real processes, and a separate model in Python computed each expected line. 24 random periods and
+four candidates matched it, across an import, a deployment, a rollback and killed or stopped nodes. Directed cases found three defects:
+
+| Defect | Fix |
+|---|---|
+| A workload without an input in the period counted as idle although a timer was due in it and had not fired, as after an import into a paused application | The listing has each workload's next deadline, and a waiting input counts as a possible timer |
+| Every array was compared as a set, so a queue in another order was no difference | The module shows which arrays are sets, as in a migration |
+| A candidate whose timer repeated a million times too often ran without end, and its memory grew | It stops with a gap at 16 MiB beyond the committed results of one input |
+
+With a reader that took nothing of 150 MB of lines for 40 s, the command's peak memory stayed at 365 MB on 32 cores, and a gateway's rose by 88 MB.
+
+A log node runs a backtest's reads in its foreground pool, like any other audit's, and outside the budget of bulk traffic. That can be a cause of the live p99.

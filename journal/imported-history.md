@@ -41,8 +41,9 @@ Idempotency keys expire after a day, and cost memory for each record. A shard in
 that it has saved. The shard count is fixed, so a record has the same index in every run. A file's id is the hash of its records, so it
 does not depend on the name or on line endings, and a second hash of the keys and times catches a run with another timezone.
 
-An edited file has another id. Its first record for a key then either precedes the stored time, or equals the first stored record at that
-time, whose hash each workload keeps. Both are refused.
+An edited file has another id. Its first record for a key then either precedes the stored time, or equals a stored record at that
+time. Both are refused. Each workload first kept the hash of only the first such record, and a file that started at the second one of the same
+second was saved twice. It now keeps up to 256, and beyond that refuses any other file at that time. Refusing every equal time would also refuse a file that `split` has divided.
 
 Reserving a file's keys before its first record would also refuse a later file whose keys the earlier one has not reached. It needs a
 set of keys in each checkpoint, and a rollback across shards, and only narrows a window whose outcome is a visible error. It was not built.

@@ -28,6 +28,11 @@ pub enum AuditError {
     ProcessingTimeout { required: InputOffset, processed: InputOffset },
     #[error("the module's query failed: {reason}")]
     QueryFailed { reason: String },
+    #[error(
+        "the candidate's timers before input {offset} have over {max_bytes} bytes of outputs and \
+         effects; check the interval of its repeating timers"
+    )]
+    TimerResultsTooLarge { offset: InputOffset, max_bytes: usize },
     /// A replay disagrees with the stored history.
     #[error("the history does not match its replay at input {offset}: {description}")]
     Mismatch { offset: InputOffset, description: String },

@@ -38,6 +38,8 @@ pub struct Replay {
     /// In order.
     pub migrations: VecDeque<PendingMigration>,
     pub snapshot_count: u64,
+    /// The size of one input's outputs and effects above which no further timer fires before it.
+    pub max_result_bytes: usize,
     /// `None` if the workload's source of tables has all that it needs.
     tables: Option<TableLoader>,
     /// Present after [`Self::trace_table_reads`].
@@ -102,6 +104,7 @@ impl Replay {
             effects,
             output_start,
             excluded_lengths,
+            max_result_bytes: usize::MAX,
             tables: None,
             table_reads: None,
         }
@@ -166,6 +169,10 @@ impl Replay {
         self.run_migrations(input)?;
         let (timer, starts) =
             (self.workload.find_due_timer(input), (self.outputs.len(), self.effects.len()));
+        if timer.is_some() && self.count_input_bytes() > self.max_result_bytes {
+            let (offset, max_bytes) = (input.offset, self.max_result_bytes);
+            return Err(AuditError::TimerResultsTooLarge { offset, max_bytes });
+        }
         let outcome = loop {
             match (self.workload.run_transaction(input, 0, &mut self.outputs), &self.tables) {
                 (Err(RuntimeError::TableUnavailable(missing)), Some(tables)) => {
@@ -266,6 +273,11 @@ impl Replay {
     pub fn has_only_outputs(&self, committed: &[OutputRecord<'_>]) -> bool {
         self.list_bodies().eq(committed.iter().map(|output| output.body))
             && self.get_effects().is_empty()
+    }
+
+    /// Returns the encoded size of the outputs and the effects of the last input and of the timers before it.
+    pub fn count_input_bytes(&self) -> usize {
+        self.outputs.len() + self.effects.len()
     }
 
     /// Returns the encoded size of the outputs and the effects of `last`, the last transaction.

@@ -253,7 +253,10 @@ impl From<AuditError> for ApiError {
             }
             AuditError::QueryFailed { .. } => (StatusCode::UNPROCESSABLE_ENTITY, "query_failed"),
             AuditError::Mismatch { .. } => (StatusCode::INTERNAL_SERVER_ERROR, "history_mismatch"),
-            AuditError::InvalidExport(_) | AuditError::Runtime(_) | AuditError::Io(_) => {
+            AuditError::InvalidExport(_)
+            | AuditError::TimerResultsTooLarge { .. }
+            | AuditError::Runtime(_)
+            | AuditError::Io(_) => {
                 return Self::new_internal(error);
             }
         };

@@ -54,7 +54,7 @@ pub struct ImportRecord<'a> {
 
 define_batch!(ImportBatch of ImportRecord);
 
-/// A workload's first record in a file.
+/// One of a workload's records at its first time in a file.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct FirstRecord<'a> {
     pub key: &'a str,

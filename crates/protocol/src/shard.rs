@@ -390,6 +390,9 @@ pub struct WorkloadInfo {
     pub held_from: Option<Timestamp>,
     #[serde(default, with = "crate::version::optional_since_v5")]
     pub deletion: Option<crate::deletion::Deletion>,
+    /// The earliest deadline of a pending timer for which the shard has not appended an input yet.
+    #[serde(default, with = "crate::version::optional_since_v5")]
+    pub next_timer_deadline: Option<Timestamp>,
 }
 
 impl WorkloadInfo {

@@ -383,6 +383,13 @@ impl Workload {
         Ok(self.run_and_roll_back(Entry::ExportState, &[], budget)?.ok())
     }
 
+    /// Returns whether `other` has each value of `export`, which this workload's module has emitted, in the same
+    /// order except in sets and objects. The module shows which arrays are sets, as in a migration.
+    pub fn has_same_values(&self, export: &[u8], other: &[u8]) -> Result<bool, RuntimeError> {
+        let program = self.get_program();
+        Migration::new(program, program, &self.key).has_same_values(export, other)
+    }
+
     fn copy_state(&mut self) -> CapturedSnapshot {
         let mut capture = Capture::new(&self.instance, self.position, self.timers.clone());
         capture.scan_pages(&self.instance, usize::MAX);

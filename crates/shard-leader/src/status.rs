@@ -62,6 +62,7 @@ impl Describer<'_, '_> {
             deletion: self.state.find_deletion(workload),
             held_from: (self.state.find_hold_start(workload.app, &workload.key))
                 .map(|start| start.time),
+            next_timer_deadline: workload.find_next_deadline(),
             skips: workload.list_skips().to_vec(),
             open_faults: workload.get_faults().list_open().to_vec(),
             closed_fault_offset: workload.get_faults().get_closed_offset(),

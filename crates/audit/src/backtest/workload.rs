@@ -22,6 +22,8 @@ use crate::{
 
 /// A fold stops at this size of its differences, until the reader has room for them.
 const MAX_BATCH_BYTES: usize = 512 << 10;
+/// A line holds all timers before its input, and a candidate with a wrong interval can have billions.
+const MAX_EXTRA_RESULT_BYTES: usize = 16 << 20;
 
 /// What the workloads of one backtest share.
 pub struct Parameters {
@@ -147,7 +149,8 @@ impl<B: FindingBatch> WorkloadTest<B> {
         // The end of a period up to `latest` is that of the listing, which precedes this lookup.
         let start = start.min(end);
         self.remaining = Some(start..end);
-        if start < end {
+        // An input before the period can set a timer that is due in it.
+        if start < end || to.get_time().is_some() {
             match self.listed.wait_for_inputs(end, parameters.processing_deadline).await {
                 Err(
                     error @ (AuditError::ProcessingTimeout { .. }
@@ -159,8 +162,11 @@ impl<B: FindingBatch> WorkloadTest<B> {
         let ListedWorkload { auditor, source, info } = &self.listed;
         let processed_end = end.min(info.position.next_input_offset);
         let to_time = to.get_time().filter(|_| processed_end == end);
-        let has_later_transaction = info.position.get_point() > end.into();
-        if start >= processed_end && !(to_time.is_some() && end.0 > 0 && has_later_transaction) {
+        // A due timer precedes the input at `end`, unless the shard has yet to append one for it.
+        let may_have_timer = |time| {
+            info.input_tail > end || info.next_timer_deadline.is_some_and(|next| next <= time)
+        };
+        if start >= processed_end && !(end.0 > 0 && to_time.is_some_and(may_have_timer)) {
             return Ok(None);
         }
         let plan = &parameters.plan;
@@ -184,7 +190,9 @@ impl<B: FindingBatch> WorkloadTest<B> {
         let history = &opened.history;
         let setup = TrialSetup::load(&self.parameters.plan, history, &self.listed.info).await?;
         let baseline = history.source.retry_after_trim(|| opened.start_replay()).await?;
-        Ok(Trial::new(setup, baseline))
+        let mut trial = Trial::new(setup, baseline);
+        trial.max_extra_bytes = MAX_EXTRA_RESULT_BYTES;
+        Ok(trial)
     }
 
     async fn compare_period(&mut self) -> Result<(), AuditError> {

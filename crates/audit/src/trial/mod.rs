@@ -95,6 +95,8 @@ pub struct Trial {
     pub migration_failure: Option<String>,
     /// Whether a committed transaction of the period has exceeded the memory limit.
     pub has_full_baseline: bool,
+    /// How far the candidate's results at one input may exceed the committed ones in size.
+    pub max_extra_bytes: usize,
     /// That of the last compared input.
     table_version: Option<u64>,
 }
@@ -113,6 +115,7 @@ impl Trial {
             counts: TrialCounts::default(),
             migration_failure: None,
             has_full_baseline: false,
+            max_extra_bytes: usize::MAX,
             table_version: None,
         }
     }
@@ -217,6 +220,8 @@ impl Trial {
                 return Ok(None);
             }
         };
+        candidate.max_result_bytes =
+            self.max_extra_bytes.saturating_add(self.baseline.count_input_bytes());
         self.setup.redrives.apply_input(candidate, input)?;
         self.counts.compared_count += 1;
         self.table_version = input.cause.get_marks().table_version;
@@ -307,6 +312,8 @@ impl Trial {
             0 => u32::MAX,
             _ => self.baseline.workload.get_position().timer_count - earlier_count,
         };
+        candidate.max_result_bytes =
+            self.max_extra_bytes.saturating_add(self.baseline.count_input_bytes());
         candidate.exclude_results();
         for _ in 0..max_count {
             if candidate.workload.find_due_timer(&end).is_none() {

@@ -18,6 +18,10 @@ use xxhash_rust::xxh3::xxh3_64_with_seed;
 use super::{ImportSource, build_line_error, shard_sender::BATCH_BYTES};
 use crate::Client;
 
+/// The number of a key's records at its first time that are compared with earlier files before any is saved. The
+/// shard compares the others as it saves them.
+const MAX_FIRST_RECORD_COUNT: u8 = 16;
+
 pub(super) struct FileSummary {
     app: AppId,
     name: String,
@@ -32,7 +36,7 @@ pub(super) struct FileSummary {
 #[derive(Default)]
 struct ShardSummary {
     record_count: u64,
-    /// The first record of each key, with the line numbers, in the order of the file.
+    /// The first records of each key, with the line numbers, in the order of the file.
     first_records: Vec<(FirstRecordBatch, Vec<u64>)>,
 }
 
@@ -41,10 +45,12 @@ struct KeyPosition {
     original_time: Timestamp,
     line_number: u64,
     shard: GroupId,
+    /// How many further records at `original_time` count as first ones.
+    remaining_first_count: u8,
 }
 
 impl ShardSummary {
-    fn add_key(&mut self, record: &ImportRecord<'_>, line_number: u64) {
+    fn add_first_record(&mut self, record: &ImportRecord<'_>, line_number: u64) {
         if self.first_records.last().is_none_or(|(batch, _)| batch.get_size_bytes() >= BATCH_BYTES)
         {
             self.first_records.push(Default::default());
@@ -98,13 +104,19 @@ impl FileSummary {
             let shard = previous
                 .as_ref()
                 .map_or_else(|| client.locate_shard(app, key), |previous| previous.shard);
-            let (position, summary) =
-                (KeyPosition { original_time, line_number, shard }, &mut shards[shard.0 as usize]);
+            let first_count = previous.as_ref().map_or(MAX_FIRST_RECORD_COUNT, |previous| {
+                previous.remaining_first_count * u8::from(previous.original_time == original_time)
+            });
+            let remaining_first_count = first_count.saturating_sub(1);
+            let position = KeyPosition { original_time, line_number, shard, remaining_first_count };
+            let summary = &mut shards[shard.0 as usize];
             if let Some(previous) = previous {
                 *previous = position;
             } else {
                 positions.insert(key.into(), position);
-                summary.add_key(&record, line_number);
+            }
+            if first_count > 0 {
+                summary.add_first_record(&record, line_number);
             }
             summary.record_count += 1;
             data_hash = xxh3_64_with_seed(data, data_hash);

@@ -96,6 +96,18 @@ impl<M: Modules> Check<'_, M> {
         Ok(loss)
     }
 
+    /// Returns whether both `exports` are JSON, and each value of the source's is in the other one, where only sets
+    /// and objects can have another order.
+    pub fn has_same_values(&mut self, exports: Exports<'_>) -> Result<bool, RuntimeError> {
+        let Some((old, new)) = parse_document(exports.before).zip(parse_document(exports.after))
+        else {
+            return Ok(false);
+        };
+        let mut comparison = Comparison::new(old, new, Declarations::new(&[]));
+        self.resolve_reorderings(exports.before, &mut comparison)?;
+        Ok(comparison.changes.is_empty())
+    }
+
     fn compare_exports(
         &mut self,
         exports: Exports<'_>,

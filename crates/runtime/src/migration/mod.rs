@@ -166,6 +166,13 @@ impl<'a> Migration<'a> {
         Ok(Some(loss).filter(|loss| !loss.is_empty()))
     }
 
+    /// Returns whether `after` has each value of `before`, which the source has exported, in the same order except
+    /// in sets and objects.
+    pub fn has_same_values(&mut self, before: &[u8], after: &[u8]) -> Result<bool, RuntimeError> {
+        let mut checker = Check { deployment: self.target.get_deployment(), modules: self };
+        checker.has_same_values(Exports { before, after })
+    }
+
     fn get_target_limits(&self) -> &'a GuestLimits {
         &self.target.get_deployment().limits
     }

@@ -15,6 +15,9 @@ use tailfold_storage::GroupStore;
 use super::ApplicationImport;
 use crate::{apply::ApplyObserver, state::ShardState};
 
+/// The most records of a workload with one time after which another file can continue at that time.
+const MAX_TIED_RECORD_COUNT: usize = 256;
+
 #[derive(Debug, Serialize, Deserialize)]
 pub(super) struct FileProgress {
     fields_hash: u64,
@@ -24,12 +27,38 @@ pub(super) struct FileProgress {
 }
 
 /// What a workload's next record is compared with.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub(super) struct LatestRecord {
     pub original_time: Timestamp,
     file: FileId,
-    /// That of the workload's first record at `original_time`, with which an overlapping file starts.
-    payload_hash: u64,
+    /// Those of the workload's records at `original_time`, any of which an overlapping file can repeat. Holds at
+    /// most [`MAX_TIED_RECORD_COUNT`] + 1.
+    payload_hashes: Vec<u64>,
+    /// The number of `payload_hashes` from files before `file`.
+    earlier_count: usize,
+}
+
+impl LatestRecord {
+    /// Returns the hashes that a record of `file` at `original_time` must not have.
+    fn list_earlier_hashes(&self, file: FileId) -> &[u64] {
+        match file == self.file {
+            true => &self.payload_hashes[..self.earlier_count],
+            false => &self.payload_hashes,
+        }
+    }
+
+    #[inline]
+    fn add_record(&mut self, file: FileId, original_time: Timestamp, payload_hash: u64) {
+        if original_time > self.original_time {
+            self.payload_hashes.clear();
+            self.earlier_count = 0;
+        }
+        self.earlier_count = self.list_earlier_hashes(file).len();
+        if self.payload_hashes.len() <= MAX_TIED_RECORD_COUNT {
+            self.payload_hashes.push(payload_hash);
+        }
+        (self.original_time, self.file) = (original_time, file);
+    }
 }
 
 /// The index of a refused record in its request, and the reason.
@@ -66,10 +95,12 @@ impl ShardState {
                     (0..).zip(records.iter().map_while(Result::ok)).take_while(|_| !is_complete);
                 records.find_map(|(record_index, first)| {
                     let index = self.find_workload(*app, first.key)?;
-                    let refusal =
-                        self.find_order_refusal(index, file.id, first.original_time, || {
-                            first.payload_hash
-                        });
+                    let refusal = self.find_order_refusal(
+                        index,
+                        file.id,
+                        first.original_time,
+                        first.payload_hash,
+                    );
                     // A part of the file's own records can be saved already.
                     refusal
                         .filter(|_| self.get_latest_record(index).file != file.id)
@@ -142,19 +173,15 @@ impl ShardState {
         }
         let index =
             self.find_or_create_workload(app, key).map_err(|refusal| refusal.to_string())?;
-        let is_new = self.workloads[index].import.is_none();
-        if !is_new
-            && let Some(reason) =
-                self.find_order_refusal(index, file, original_time, || hash_payload(data))
+        let payload_hash = hash_payload(data);
+        if self.workloads[index].import.is_some()
+            && let Some(reason) = self.find_order_refusal(index, file, original_time, payload_hash)
         {
             return Err(reason);
         }
         let workload = self.workloads.get_mut(index).expect("it was found or created above");
         let latest = &mut workload.import.get_or_insert_default().latest_record;
-        if is_new || original_time > latest.original_time {
-            latest.payload_hash = hash_payload(data);
-        }
-        (latest.original_time, latest.file) = (original_time, file);
+        latest.add_record(file, original_time, payload_hash);
         Ok(index)
     }
 
@@ -171,7 +198,7 @@ impl ShardState {
         index: WorkloadIndex,
         file: FileId,
         original_time: Timestamp,
-        get_payload_hash: impl FnOnce() -> u64,
+        payload_hash: u64,
     ) -> Option<String> {
         let (workload, latest) = (&self.workloads[index], self.get_latest_record(index));
         let (key, is_other_file) = (&workload.key, latest.file != file);
@@ -189,12 +216,17 @@ impl ShardState {
                  key's records in the order of their times",
                 latest.original_time
             ))
-        } else if is_other_file
-            && original_time == latest.original_time
-            && get_payload_hash() == latest.payload_hash
-        {
+        } else if original_time > latest.original_time {
+            None
+        } else if latest.list_earlier_hashes(file).contains(&payload_hash) {
             Some(format!(
                 "an earlier file has stored the same record for key {key:?}; remove the lines that overlap with it"
+            ))
+        } else if latest.list_earlier_hashes(file).len() > MAX_TIED_RECORD_COUNT {
+            Some(format!(
+                "earlier files have stored over {MAX_TIED_RECORD_COUNT} records for key {key:?} at {original_time}, so \
+                 an overlap with them cannot be excluded; put all records of that time in one file, or give the \
+                 remaining ones a later time"
             ))
         } else {
             None

@@ -40,10 +40,14 @@ impl Workload {
         self.is_imported_input(self.input_tail)
     }
 
+    /// Returns the earliest deadline of a pending timer for which the shard has not appended an input yet.
+    pub fn find_next_deadline(&self) -> Option<Timestamp> {
+        Some(self.timers.as_ref()?.summary.next?.deadline)
+    }
+
     /// A waiting input can set a timer that the shard does not know yet.
     fn may_have_due_timer(&self, time: Timestamp) -> bool {
-        let next = self.timers.as_ref().and_then(|timers| timers.summary.next);
-        self.has_waiting_inputs() || next.is_some_and(|next| next.deadline <= time)
+        self.has_waiting_inputs() || self.find_next_deadline().is_some_and(|next| next <= time)
     }
 }
 
@@ -175,7 +179,9 @@ impl ShardState {
             self.store_input(index, self.time, (cause, &[]), store, observer);
         }
         let end = self.workloads[index].input_tail;
-        let range_ends = &mut self.get_workload_import(index).range_ends;
+        let WorkloadImport { latest_record, range_ends, .. } = self.get_workload_import(index);
+        // The import is finished, so no record is compared with `payload_hashes` again.
+        *latest_record = LatestRecord::default();
         // An empty range joins its neighbors.
         if range_ends.pop_if(|last| *last == end).is_none() {
             range_ends.push(end);

@@ -271,6 +271,36 @@ async fn a_period_starts_and_ends_among_timers() {
 }
 
 #[tokio::test]
+async fn the_order_of_a_list_differs_and_that_of_a_set_does_not() {
+    let fixture = Fixture::start().await;
+    // Each input assigns ELEMENTS. The import of a set drops a repeated element.
+    let module = r#"(module
+        (import "tailfold" "read" (func $read (param i32)))
+        (import "tailfold" "emit" (func $emit (param i32 i32)))
+        (memory (export "memory") 1) (data (i32.const 0) "[0,1]   ELEMENTS   ")
+        (func (export "apply") (param i32 i64 i64) (i64.store (i32.const 0) (i64.load (i32.const 8))))
+        (func $export (export "export_state") (call $emit (i32.const 0) (i32.const 5)))
+        (func (export "query") (param i32) (call $export))
+        (func (export "import_state") (param i32)
+          (call $read (i32.const 0))
+          (if (i32.and (i32.const IS_SET) (i32.eq (i32.load8_u (i32.const 1)) (i32.load8_u (i32.const 3))))
+            (then (i32.store16 (i32.const 2) (i32.const 0x2020))))))"#;
+    for (app, is_set, expected) in
+        [("list", "0", json!([["query", [1, 2], [2, 1]]])), ("set", "1", json!([]))]
+    {
+        let build_module =
+            |elements| module.replace("ELEMENTS", elements).replace("IS_SET", is_set);
+        fixture.send(&format!("PUT /v1/apps/{app}"), build_module("[1,2]")).await.parse_json();
+        append_texts(&fixture, app, &[("a", "x".into())]).await;
+        let reply =
+            fixture.send(&format!("POST /v1/apps/{app}/backtest"), build_module("[2,1]")).await;
+        let states =
+            select_fields(&reply.parse_lines(), "state", &["/view", "/committed", "/candidate"]);
+        assert_eq!(states, expected);
+    }
+}
+
+#[tokio::test]
 async fn a_candidate_reads_a_table_from_a_file() {
     let fixture = Fixture::start().await;
     fixture.append("eur").await;

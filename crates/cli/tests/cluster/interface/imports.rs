@@ -286,6 +286,90 @@ async fn names_the_line_of_an_invalid_record_and_saves_nothing_of_its_file() {
 }
 
 #[tokio::test]
+async fn refuses_a_file_that_repeats_any_record_at_the_latest_time() {
+    let fixture = Fixture::start_import(ECHO_MODULE).await;
+    let time_us = get_past_time(100);
+    let import_ids = async |ids: &[i64]| {
+        let lines = ids.iter().map(|id| format_input('p', *id, "a", time_us) + "\n");
+        fixture.import_lines(&String::from_iter(lines)).await
+    };
+    import_ids(&[1, 2, 2, 3]).await.parse_json();
+    import_ids(&[4, 5, 5]).await.parse_json();
+    for (ids, line_number) in [([3, 6], 1), ([6, 2], 2), ([5, 6], 1)] {
+        let expected = format!("line {line_number}: an earlier file has stored the same record");
+        import_ids(&ids).await.assert_command_failure(&expected);
+    }
+    assert_eq!(fixture.fetch_import_report().await["record_count"], 7);
+
+    // The shard finds an overlap that follows the records of the first pass.
+    let reply = import_ids(&Vec::from_iter((6..300).chain([4]))).await;
+    reply.assert_command_failure("line 295: an earlier file has stored the same record");
+    let report = fixture.fetch_import_report().await;
+    let file_id = report["incomplete_files"][0]["file_id"].as_str().unwrap();
+    fixture.run_checked(&format!("import old --abandon {file_id}")).await;
+    import_ids(&[299]).await.assert_command_failure("an overlap with them cannot be excluded");
+    fixture.import_lines(&format_lines(&[("a", time_us + 1)])).await.parse_json();
+    assert_eq!(fixture.fetch_import_report().await["record_count"], 7 + 294 + 1);
+}
+
+#[tokio::test]
+async fn a_backtest_names_a_due_timer_that_has_not_fired_and_marks_imported_ones() {
+    let module = build_source("old", false);
+    let fixture = Fixture::start_import(&module).await;
+    fixture.write_file(
+        "other.wat",
+        module.replace("(i64.const 8)) (local.get $time))", "(i64.const 8)) (i64.const 1))"),
+    );
+    let time_us = get_past_time(100);
+    let import_key = async |key| {
+        fixture.import_lines(&format_input('p', time_us + DAY_US, key, time_us)).await.parse_json()
+    };
+    import_key("processed").await;
+    fixture.wait_until_processed().await;
+    fixture.run_checked("pause old").await;
+    import_key("waiting").await;
+    fixture.run_checked("import old --finish").await;
+    let [from, to] = [time_us, time_us + DAY_US].map(Timestamp);
+    let reply =
+        fixture.run_command(&format!("backtest old old.wat --from {from} --to {to}"), "").await;
+    reply.assert_command_failure("\"processed\": 1 timers were due by the end");
+    reply.assert_command_failure("\"waiting\": the workload is paused");
+
+    fixture.run_checked("resume old").await;
+    // The second input fires the timer of the first.
+    for due_us in [time_us, 0] {
+        let input = format_input('P', due_us, "waiting", 0);
+        fixture.run_command("append old waiting --wait", &input).await.get_text();
+    }
+    let lines = fixture.run_command("backtest old other.wat --key waiting", "").await.parse_lines();
+    let outputs = Vec::from_iter(lines.iter().filter(|line| line["type"] == "output"));
+    let (live, imported) = outputs.split_last().unwrap();
+    assert!(live["is_imported"].is_null(), "{live}");
+    assert!(!imported.is_empty() && imported.iter().all(|line| line["is_imported"] == true));
+}
+
+#[tokio::test]
+async fn a_backtest_stops_a_candidate_whose_timer_repeats_too_often() {
+    let module = r#"(module
+        (import "tailfold" "emit" (func $emit (param i32 i32)))
+        (import "tailfold" "set_timer" (func $set_timer (param i64 i64)))
+        (memory (export "memory") 1)
+        (func $handle_timer (export "handle_timer") (param i64 i64) (param $time i64)
+          (call $emit (i32.const 0) (i32.const 10000))
+          (call $set_timer (i64.const 1) (i64.add (local.get $time) (i64.const INTERVAL))))
+        (func (export "apply") (param i32 i64 i64) (call $handle_timer (i64.const 0) (i64.const 0) (local.get 2))))"#;
+    let fixture = Fixture::start_import(&module.replace("INTERVAL", &DAY_US.to_string())).await;
+    fixture.write_file("new.wat", module.replace("INTERVAL", &(DAY_US / 1000).to_string()));
+    let records = [9, 5].map(|day_count| ("a", get_past_time(day_count)));
+    fixture.import_lines(&format_lines(&records)).await.parse_json();
+    fixture.run_checked("import old --finish").await;
+    for option in [String::new(), format!("--to {}", Timestamp(get_past_time(6)))] {
+        let reply = fixture.run_command(&format!("backtest old new.wat {option}"), "").await;
+        reply.assert_command_failure("the candidate's timers before input 1 have over");
+    }
+}
+
+#[tokio::test]
 async fn a_message_waits_until_the_import_of_its_receiver_is_finished() {
     let module = build_source("old", false);
     let fixture = Fixture::start_import(&module).await;
