@@ -148,4 +148,5 @@ The figures are those of their time. `bugs/` has one file for each investigated 
 - [The cost of idle applications, subscriptions and tokens](idle-costs.md)
 - [Shared tables in the cluster](tables.md)
 - [The token of each input](input-authors.md)
+- [The access log](access-log.md)
 - [Three kinds of page](manual.md)

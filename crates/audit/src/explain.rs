@@ -227,6 +227,7 @@ impl Auditor {
         period: Period,
         input_limit: u32,
     ) -> Result<Explanation, AuditError> {
+        client.record_read("explain", app, Some(key)).await?;
         let (auditor, source, _admission) = self.admit_query(client, app, key).await?;
         source.retry_after_trim(|| auditor.explain_once(&source, period, input_limit.max(1))).await
     }

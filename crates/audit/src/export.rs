@@ -88,6 +88,7 @@ impl Auditor {
         period: Period,
         writer: impl Write + Send + 'static,
     ) -> Result<WorkloadVerification, AuditError> {
+        client.record_read("export", app, Some(key)).await?;
         let app_id = client.find_application(app).await?;
         let admission = self.admit_scan(app_id).await?;
         let source = WorkloadSource::new(client, app_id, key.into(), &admission);

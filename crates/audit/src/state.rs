@@ -97,6 +97,7 @@ impl Auditor {
         point: StatePoint,
         query_argument: &[u8],
     ) -> Result<StateReport, AuditError> {
+        client.record_read("state", app, Some(key)).await?;
         // Before the admission, so that a stalled workload holds no permit.
         if point == StatePoint::Latest {
             let app = client.find_application(app).await?;

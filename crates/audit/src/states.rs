@@ -80,6 +80,13 @@ impl Auditor {
         StateSelection { app, key_prefix, time, query_argument }: StateSelection<'a>,
     ) -> Result<StateScan<'a>, AuditError> {
         let admission = self.admit_scan(app).await?;
+        client
+            .record_read(
+                "states",
+                &client.get_cluster_map().applications[app.0 as usize].name,
+                Some(key_prefix),
+            )
+            .await?;
         let finalization = finalize_time(client, app, key_prefix, time).await;
         if let Err(Error::PermissionDenied(_)) = finalization {
             // That refusal names a generated key, while the listing's names `key_prefix`.

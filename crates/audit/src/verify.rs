@@ -21,6 +21,7 @@ impl Auditor {
         key: Option<&str>,
         report_progress: impl Fn(u64) + Send + Sync + 'static,
     ) -> Result<Verification, AuditError> {
+        client.record_read("verify", app, key).await?;
         let app = client.find_application(app).await?;
         let admission = &self.admit_scan(app).await?;
         let keys = match key {

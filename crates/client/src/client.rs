@@ -53,6 +53,8 @@ pub(crate) struct Shared {
     pub(crate) next_subscription_id: AtomicU64,
     /// Starts at a random value, so that the ids of two clients differ.
     pub(crate) next_change_id: AtomicU64,
+    pub(crate) has_token: bool,
+    pub(crate) refusals: crate::access_log::RefusalQueue,
     map_cache: MapCache,
 }
 
@@ -114,6 +116,8 @@ impl Client {
             subscription_budget: SubscriptionBudget::new(config.subscription_memory),
             next_subscription_id: AtomicU64::new(0),
             next_change_id: AtomicU64::new(rand::random()),
+            has_token: core_config.token.is_some(),
+            refusals: Default::default(),
             address_overrides: config.node.address_overrides,
             layout,
             map_cache,
@@ -136,6 +140,7 @@ impl Client {
         subscription_memory: MemoryBudget,
         seed: u64,
     ) -> (Self, DrivenCore) {
+        let has_token = config.token.is_some();
         let (retry_policy, map_cache) =
             (config.timeout.into(), MapCache::new(None, layout.clone()));
         let (driver, core) =
@@ -148,6 +153,8 @@ impl Client {
             subscription_budget: SubscriptionBudget::new(subscription_memory),
             next_subscription_id: AtomicU64::new(0),
             next_change_id: AtomicU64::new(seed),
+            has_token,
+            refusals: Default::default(),
             address_overrides: BTreeMap::new(),
             layout,
             map_cache,

@@ -31,6 +31,7 @@ macro_rules! expect_variant {
     };
 }
 
+mod access_log;
 mod administration;
 mod backup;
 mod batch;

@@ -7,8 +7,8 @@ use std::{
 };
 
 use axum::{
-    extract::FromRequestParts,
-    http::{header::AUTHORIZATION, request::Parts},
+    extract::{FromRequestParts, MatchedPath},
+    http::{HeaderValue, Method, header::AUTHORIZATION, request::Parts},
 };
 use tailfold_audit::Auditor;
 use tailfold_client::{Client, core::DEFAULT_TIMEOUT};
@@ -23,7 +23,8 @@ use tailfold_transport::Clock;
 use tokio::time::{sleep, timeout};
 
 use crate::{
-    connection_activity::ConnectionActivity, error::ApiError, extract::WorkloadPath, node::Gateway,
+    access_log::name_operation, connection_activity::ConnectionActivity, error::ApiError,
+    extract::WorkloadPath, node::Gateway,
 };
 
 const STARTUP_TIMEOUT: Duration = Duration::from_secs(5);
@@ -36,6 +37,8 @@ pub(crate) struct Caller {
     pub gateway: Arc<Gateway>,
     pub grant: Grant,
     token_hash: Digest,
+    /// `None` for a [`crate::routes::DirectRoute`].
+    route: Option<MatchedPath>,
     _request_permit: FairPermit,
     connection: Option<Arc<ConnectionActivity>>,
 }
@@ -64,7 +67,9 @@ impl FromRequestParts<Arc<Gateway>> for UnconfirmedCaller {
         parts: &mut Parts,
         gateway: &Arc<Gateway>,
     ) -> Result<Self, ApiError> {
-        let token_hash = parse_token(parts).ok_or(Error::Unauthenticated)?.compute_hash();
+        let token_hash = parse_token(parts.headers.get(AUTHORIZATION))
+            .ok_or(Error::Unauthenticated)?
+            .compute_hash();
         let mut map = gateway.client.get_cluster_map();
         if !map.tokens.contains_key(&token_hash) {
             map = Box::pin(refresh_map(gateway)).await.map_err(|error| {
@@ -85,14 +90,15 @@ impl FromRequestParts<Arc<Gateway>> for UnconfirmedCaller {
             gateway: gateway.clone(),
             grant,
             token_hash,
+            route: parts.extensions.get().cloned(),
             _request_permit: permit,
             connection,
         }))
     }
 }
 
-fn parse_token(parts: &Parts) -> Option<Token> {
-    let (scheme, token) = parts.headers.get(AUTHORIZATION)?.to_str().ok()?.split_once(' ')?;
+pub(crate) fn parse_token(authorization: Option<&HeaderValue>) -> Option<Token> {
+    let (scheme, token) = authorization?.to_str().ok()?.split_once(' ')?;
     scheme.eq_ignore_ascii_case("Bearer").then(|| Token(token.trim().to_owned()))
 }
 
@@ -135,7 +141,8 @@ impl Caller {
         self.grant.authorize_action(action, Scope::Cluster)
     }
 
-    /// Authorizes before the lookup, so that a refusal does not reveal whether `app` exists.
+    /// Authorizes before the lookup, so that a refusal does not reveal whether `app` exists. Adds an
+    /// audit to the access log.
     pub(crate) async fn authorize_prefix(
         &self,
         action: Action,
@@ -143,7 +150,19 @@ impl Caller {
         key_prefix: &str,
     ) -> Result<AppId, Error> {
         self.grant.authorize_action(action, Scope::Workloads { app, key_prefix })?;
-        self.gateway.client.find_application(app).await
+        let app_id = self.gateway.client.find_application(app).await?;
+        if action == Action::Audit {
+            self.record_read(app, Some(key_prefix)).await?;
+        }
+        Ok(app_id)
+    }
+
+    /// Returns once the access log has the request.
+    pub(crate) async fn record_read(&self, app: &str, key: Option<&str>) -> Result<(), Error> {
+        let route = self.route.as_ref().map_or("other", MatchedPath::as_str);
+        let client = self.attribute_client(&self.gateway.audit_client);
+        // Boxed, because each append's future contains that of `authorize_prefix`.
+        Box::pin(client.record_read(name_operation(&Method::GET, route), app, key)).await
     }
 
     pub(crate) async fn authorize_workload(

@@ -5,6 +5,7 @@
 //! and reports that the command line shares with the HTTP API.
 
 mod access;
+pub mod access_log;
 pub mod administration;
 mod body;
 mod coalescer;

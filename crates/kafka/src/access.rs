@@ -7,6 +7,7 @@ use tailfold_fair_limit::Requester;
 use tailfold_protocol::{
     AppId, Digest, Error, GroupId,
     access::{Action, Grant, Scope},
+    access_log::{Access, AccessTarget},
     author::Author,
     cluster::ClusterMap,
 };
@@ -50,6 +51,12 @@ impl Caller {
         caller.check_token().map(|()| caller)
     }
 
+    /// Adds a request that the token does not permit to the access log.
+    pub fn record_refusal(&self, operation: &str, app: Option<&str>, key: Option<&str>) {
+        let target = AccessTarget::new(operation, app, key);
+        self.broker.client.record_refusal(Access::new_refusal(Some(self.author.clone()), target));
+    }
+
     pub fn get_map(&self) -> Arc<ClusterMap> {
         self.broker.client.get_cluster_map()
     }
@@ -86,6 +93,12 @@ impl Caller {
     pub fn authorize_application(&self, action: Action, app: &str) -> Result<AppId, Refusal> {
         let scope = Scope::Workloads { app, key_prefix: &self.grant.key_prefix };
         (self.grant.authorize_action(action, scope))
+            .inspect_err(|_| match action {
+                Action::Append => self.record_refusal("append", Some(app), None),
+                Action::ReadOutputs => self.record_refusal("outputs", Some(app), None),
+                // An output topic is also looked up as an application, which `count_partitions` handles.
+                _ => {}
+            })
             .map_err(|error| Refusal::new(ResponseError::TopicAuthorizationFailed, error))?;
         (self.get_map().find_application(app))
             .map_err(|error| Refusal::new(ResponseError::UnknownTopicOrPartition, error))
@@ -105,11 +118,16 @@ impl Caller {
     pub fn count_partitions(&self, topic: &str) -> Result<usize, Refusal> {
         let describe = |app| self.authorize_application(Action::Describe, app);
         let count_inputs = || describe(topic).map(|_| 1);
-        match topic.strip_suffix(OUTPUT_TOPIC_SUFFIX).map(describe) {
+        let count = match topic.strip_suffix(OUTPUT_TOPIC_SUFFIX).map(describe) {
             Some(Ok(_)) => Ok(self.get_map().shards.len()),
             Some(Err(refusal)) => count_inputs().or(Err(refusal)),
             None => count_inputs(),
-        }
+        };
+        count.inspect_err(|refusal| {
+            if refusal.code == ResponseError::TopicAuthorizationFailed {
+                self.record_refusal("topic", Some(topic), None);
+            }
+        })
     }
 
     fn check_partition(&self, topic: &str, partition: i32) -> Result<(), Refusal> {

@@ -9,7 +9,7 @@ use kafka_protocol::{
         SaslHandshakeRequest, SaslHandshakeResponse,
     },
 };
-use tailfold_protocol::{Error, access::Token};
+use tailfold_protocol::{Error, access::Token, access_log::Access};
 use tokio::io::{AsyncRead, AsyncWrite};
 
 use crate::{
@@ -97,5 +97,8 @@ async fn check_credentials(
         (broker.refresh_map)().await?;
     }
     let caller = Caller::new(broker.clone(), token_hash, has_stable_sequences);
+    if caller.is_err() {
+        broker.client.record_refusal(Access::new_anonymous_refusal());
+    }
     Ok(caller.map_err(|error| Refusal::new(ResponseError::SaslAuthenticationFailed, error)))
 }

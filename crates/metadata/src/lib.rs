@@ -3,6 +3,7 @@
 //! It is on neither the data path nor the takeover path. It has a lane of its own, so it reads
 //! the administration log and older modules from its store synchronously.
 
+mod accesses;
 mod applications;
 mod key_names;
 mod legal_holds;
@@ -71,6 +72,7 @@ pub struct Metadata {
     reads: VecDeque<(u64, Session, Requester, MetadataRequest)>,
     last_barrier_id: u64,
     token_expiries: tokens::ExpiryIndex,
+    accesses: tailfold_service::AccessRecorder,
 }
 
 impl Metadata {
@@ -98,6 +100,7 @@ impl Metadata {
             reads: VecDeque::new(),
             last_barrier_id: 0,
             token_expiries: Default::default(),
+            accesses: Default::default(),
         })
     }
 
@@ -115,9 +118,13 @@ impl Metadata {
             requester.send_result(context, Ok(Response::Metadata(update)));
             return Ok(());
         }
-        let map = self.get_cluster_map().filter(|_| context.consensus.get_leading_term().is_some());
+        let map =
+            self.state.get_cluster_map().filter(|_| context.consensus.get_leading_term().is_some());
         let map = map.ok_or_else(|| context.build_not_leader_error())?;
-        let actor = authorize_request(map, &session, &request)?;
+        let actor = authorize_request(map, &session, &request).inspect_err(|error| {
+            self.accesses
+                .record_refusal(map, &session, error, || accesses::describe_target(&request))
+        })?;
         let active_version = map.active_version;
         if self.proposed.len() + self.reads.len() >= MAX_PENDING_REQUESTS {
             return Err(Error::Overloaded(
@@ -279,10 +286,17 @@ impl Metadata {
         Some(now + EXPIRY_CHECK_INTERVAL)
     }
 
-    /// Advances the time of an idle group once a key name has expired. Returns the time of the next check.
-    fn expire_key_names(&mut self, context: &mut Context<'_>) -> Option<MonotonicTime> {
+    /// Advances the time of an idle group once a key name or an access has expired. Returns the time of the next check.
+    fn expire_old_records(&mut self, context: &mut Context<'_>) -> Option<MonotonicTime> {
         let (metadata, now) = (self.state.metadata.as_ref()?, context.now.monotonic);
-        let expiry = metadata.key_names.find_next_expiry(&metadata.map)?;
+        let access_expiry = (self.state.access_log.find_oldest_time())
+            .map(|time| time.saturating_add(metadata.map.retention.audit_horizon));
+        let expiry = metadata
+            .key_names
+            .find_next_expiry(&metadata.map)
+            .into_iter()
+            .chain(access_expiry)
+            .min()?;
         if now >= self.next_own_proposal_at
             && get_proposal_time(context).is_some_and(|time| time >= expiry)
         {
@@ -373,6 +387,9 @@ impl Metadata {
                     .for_each(|record| metadata.key_names.show_key(&mut record.description));
                 Ok(MetadataResponse::AdminLog(records))
             }
+            MetadataRequest::ReadAccessLog { from } => {
+                Ok(MetadataResponse::AccessLog(self.state.access_log.read_page(from)))
+            }
             MetadataRequest::GetChangeResult { change_id } => {
                 Ok(MetadataResponse::ChangeResult(self.state.find_known_result(change_id)))
             }
@@ -399,6 +416,9 @@ fn authorize_request(
         session.find_grant(map)?.map_or_else(|| peer.to_string(), |grant| grant.name.clone());
     match request {
         MetadataRequest::GetClusterMap | MetadataRequest::GetChangeResult { .. } => {}
+        MetadataRequest::ReadAccessLog { .. } => {
+            session.authorize_action(map, Action::ReadAccessLog, Scope::Cluster)?;
+        }
         MetadataRequest::GetLegalHolds => {
             let grant = session.find_grant(map)?;
             grant.map_or(Ok(()), |grant| grant.authorize_own_scope(Action::Audit))?;
@@ -596,8 +616,8 @@ impl Service for Metadata {
         }
         if self.state.metadata.is_some() || self.has_proposed_initialization {
             return select_earliest(
-                self.propose_own_change(context),
-                self.expire_key_names(context),
+                select_earliest(self.propose_own_change(context), self.propose_accesses(context)),
+                self.expire_old_records(context),
             );
         } else if !context.consensus.can_propose() {
             return Some(context.now.monotonic + RETRY_INTERVAL);

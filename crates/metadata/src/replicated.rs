@@ -6,6 +6,7 @@ use serde::{Deserialize, Serialize};
 
 use tailfold_protocol::{
     Error, InputOffset, Timestamp, WorkloadIndex,
+    access_log::{AccessBatch, AccessLog},
     cluster::ClusterMap,
     codec::{decode_stored, encode_value},
     history::HistoryOrigin,
@@ -43,6 +44,10 @@ pub(crate) enum Command {
     AdvanceTime {
         time: Timestamp,
     },
+    RecordAccesses {
+        time: Timestamp,
+        batch: AccessBatch,
+    },
 }
 
 /// The result of a command that is not refused.
@@ -72,6 +77,8 @@ pub struct ReplicatedState {
     completed_changes: VecDeque<CompletedChange>,
     #[serde(default, with = "since_v4")]
     pub(crate) origin: HistoryOrigin,
+    #[serde(default, with = "tailfold_protocol::version::since_v5")]
+    pub(crate) access_log: AccessLog,
     /// The results of changes without an expected state, as in version 3. Only reads
     /// use them, because replicas differ in them.
     #[serde(skip)]
@@ -133,6 +140,10 @@ impl ReplicatedState {
                 }
             }
             Command::AdvanceTime { time } => self.advance_time(time, store),
+            Command::RecordAccesses { time, batch } => {
+                self.advance_time(time, store);
+                self.access_log.record_batch(batch, self.time);
+            }
         }
         Ok(Outcome::Applied)
     }
@@ -142,6 +153,7 @@ impl ReplicatedState {
         self.origin.record_entry(self.time);
         if let Some(MetadataState { map, key_names, applications, .. }) = &mut self.metadata {
             key_names.remove_expired_keys(map, applications, self.time);
+            self.access_log.expire_entries(self.time.saturating_sub(map.retention.audit_horizon));
         }
         // The horizon stays at the start of time, so that nothing is trimmed.
         store.set_times(self.time, Timestamp(0), Timestamp(0));

@@ -64,6 +64,7 @@ pub enum Action {
     Query,
     /// Read inputs, snapshots, modules and states.
     Audit,
+    ReadAccessLog,
     /// Read the positions of workloads and the health of the cluster.
     Describe,
     /// Deploy, promote, roll back and try modules.
@@ -194,6 +195,7 @@ impl Grant {
                     TokenRole::Auditor | TokenRole::Deployer,
                     Action::ReadOutputs | Action::Query | Action::Audit
                 )
+                | (TokenRole::Auditor, Action::ReadAccessLog)
                 | (TokenRole::Deployer, Action::Deploy)
         )
     }

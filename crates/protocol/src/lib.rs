@@ -1,6 +1,7 @@
 //! Identifiers, records, messages and their codec. This crate performs no I/O.
 
 pub mod access;
+pub mod access_log;
 pub mod agent;
 pub mod archive;
 pub mod author;

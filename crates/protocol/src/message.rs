@@ -118,6 +118,8 @@ pub enum Request {
         offset: u64,
         length: u32,
     },
+    /// Since version 5. To a shard's leader.
+    AccessLog(crate::access_log::AccessRequest),
 }
 
 /// The result of a successful [`Request`].
@@ -130,4 +132,5 @@ pub enum Response {
     /// `None` if the leader's node has no archive.
     Backup(Option<Box<crate::backup::BackupStatus>>),
     Blob(crate::blob::BlobRange),
+    AccessLog(crate::access_log::AccessPage),
 }

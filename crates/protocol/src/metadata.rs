@@ -44,6 +44,8 @@ pub enum MetadataRequest {
     GetLegalHolds,
     /// From a shard's leader, whose set of `app` is `after`. Returns `Tables`.
     GetTableUpdate { app: AppId, after: crate::table::TableSetId },
+    /// Returns `AccessLog`, with the requests that this group has refused.
+    ReadAccessLog { from: Timestamp },
 }
 
 /// What the sender of a release or a directive knew of its application, so that a late request undoes
@@ -344,6 +346,7 @@ pub enum MetadataResponse {
         app: AppId,
         update: Box<crate::table::TableUpdate>,
     },
+    AccessLog(crate::access_log::AccessPage),
 }
 
 /// What a retry of a successful change returns.

@@ -1,5 +1,6 @@
 //! The interface between a lane, which replicates groups, and the service of one group.
 
+mod access_recorder;
 mod job_results;
 mod request;
 mod store_reader;
@@ -22,6 +23,7 @@ use tailfold_protocol::{
 use tailfold_storage::{GroupStore, StorageError};
 
 pub use self::{
+    access_recorder::AccessRecorder,
     job_results::JobResults,
     request::{Requester, get_application_name},
     store_reader::StoreReader,

@@ -211,7 +211,7 @@ fn check_replay_version(
     })
 }
 
-fn select_action(query: &WorkloadQuery) -> Action {
+pub fn select_action(query: &WorkloadQuery) -> Action {
     match query {
         WorkloadQuery::Describe => Action::Describe,
         WorkloadQuery::LiveState { .. } => Action::Query,

@@ -3,6 +3,7 @@
 //! Every replica applies entries to its `ShardState`. While it leads, the modules of this crate read
 //! that state, answer requests and emit commands. None of their state is stored or replicated.
 
+mod accesses;
 mod admission;
 mod agent_commands;
 mod answers;

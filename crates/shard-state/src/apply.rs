@@ -221,6 +221,7 @@ impl ShardState {
                 Command::InstallTables { app, update } => self.install_tables(app, *update, store),
                 Command::BoundTables { app, oldest_id } => self.bound_tables(app, oldest_id),
                 Command::ReleaseTables { app, floor } => self.release_tables(app, floor, store),
+                Command::RecordAccesses(batch) => self.access_log.record_batch(batch, self.time),
                 Command::SetSlowdown(period) => self.slowdown = Some(period),
                 Command::SetRetention { map_version, retention } => {
                     if map_version > self.retention_map_version {
@@ -307,6 +308,7 @@ impl ShardState {
     fn apply_retention(&mut self, store: &mut GroupStore) {
         self.horizon_start = self.compute_horizon_start(self.time);
         self.key_expiry = self.compute_key_expiry(self.time);
+        self.access_log.expire_entries(self.horizon_start);
         let offset_expiry = self.time_jumps.compute_expiry(self.time, MIN_OFFSET_LIFETIME);
         let expiry = self.horizon_start.min(self.key_expiry).min(offset_expiry);
         self.time_jumps.remove_jumps_through(expiry);

@@ -207,6 +207,7 @@ pub enum Command {
     },
     /// Replaces the key of each deleted workload whose history has expired with its hash.
     EraseKeys(Vec<WorkloadIndex>),
+    RecordAccesses(tailfold_protocol::access_log::AccessBatch),
 }
 
 impl Command {
@@ -260,6 +261,7 @@ impl Command {
                 Self::DeliverMessages(delivery) => delivery.messages.get_size_bytes(),
                 Self::FireTimers { timers, .. } => size_of_val(timers.as_slice()),
                 Self::Redrive(redrive) => redrive.inputs.get_size_bytes(),
+                Self::RecordAccesses(batch) => size_of_val(batch.as_slice()),
                 Self::Import(request) => request.get_size_bytes(),
                 _ => self.get_records().map_or(0, AppendBatch::get_size_bytes),
             }

@@ -125,6 +125,7 @@ impl SpeculativeInputs {
             | Command::Snapshot { .. }
             | Command::SetWorkloadLimit(_)
             | Command::RecordPrefix { .. }
+            | Command::RecordAccesses(_)
             | Command::ExpireOutputs { .. }
             | Command::SetLegalHolds(_)
             | Command::EraseKeys(_)

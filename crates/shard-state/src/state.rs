@@ -84,6 +84,8 @@ pub struct ShardState {
     pub holds: ShardHolds,
     #[serde(default, with = "tailfold_protocol::version::since_v5")]
     pub tables: BTreeMap<AppId, crate::tables::ShardTables>,
+    #[serde(default, with = "tailfold_protocol::version::since_v5")]
+    pub access_log: tailfold_protocol::access_log::AccessLog,
 }
 
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]

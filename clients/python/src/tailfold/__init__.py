@@ -4,6 +4,7 @@ from ._client import Client
 from ._errors import BatchError, Outcome, TailfoldError
 from ._producer import PendingAppend, Producer
 from ._types import (
+    AccessLogEntry,
     CallResult,
     Fault,
     ImportedFile,
@@ -21,6 +22,7 @@ from ._types import (
 )
 
 __all__ = [
+    "AccessLogEntry",
     "BatchError",
     "CallResult",
     "Client",

@@ -20,6 +20,7 @@ from ._errors import BatchError, TailfoldError
 from ._producer import Producer
 from ._transport import ATTEMPT_TIMEOUT_S, Backoff, ReadBackoff, Transport, parse_lines
 from ._types import (
+    AccessLogEntry,
     CallResult,
     Fault,
     FaultAction,
@@ -35,6 +36,7 @@ from ._types import (
     Rollback,
     State,
     WorkloadInfo,
+    parse_access_log_entry,
     parse_exact_json,
     parse_fault,
     parse_input,
@@ -310,6 +312,15 @@ class Client:
         """Returns the holds whose workloads the token may audit, oldest first."""
         holds = json.loads(self._send_request("GET", "/v1/legal-holds"))["holds"]
         return [parse_legal_hold(hold) for hold in holds]
+
+    def read_access_log(
+        self, *, from_time: datetime | None = None, to_time: datetime | None = None
+    ) -> list[AccessLogEntry]:
+        """Returns the reads of inputs and past states, and the refused requests, oldest first."""
+        bounds = {"from": from_time, "to": to_time}
+        query = urlencode({name: time.isoformat() for name, time in bounds.items() if time})
+        lines = self._send_request("GET", f"/v1/access-log?{query}").splitlines()
+        return [parse_access_log_entry(json.loads(line)) for line in lines]
 
     def confirm_legal_holds(self) -> None:
         """Lets a restored cluster trim. First add the holds that the restore has lost."""

@@ -28,6 +28,20 @@ class Receipt(NamedTuple):
     timestamp: datetime
 
 
+class AccessLogEntry(NamedTuple):
+    """The equal requests of one token within one hour. `outcome` is "allowed" or "refused"."""
+
+    first_time: datetime
+    last_time: datetime
+    token: str | None
+    token_id: str | None
+    outcome: str
+    operation: str
+    app: str | None
+    key: str | None
+    request_count: int
+
+
 class LegalHold(NamedTuple):
     """A hold on the workload `key`, or on every workload of `app` if `key` is None."""
 
@@ -214,6 +228,12 @@ def parse_input(line: dict[str, Any]) -> Input:
     if "redriven_by" in line:
         record.redriven_by, record.redriven_by_id = line["redriven_by"], line["redriven_by_id"]
     return record
+
+
+def parse_access_log_entry(line: dict[str, Any]) -> AccessLogEntry:
+    times = {name: datetime.fromisoformat(line[name]) for name in ("first_time", "last_time")}
+    fields = line | times
+    return AccessLogEntry(*(fields[name] for name in AccessLogEntry._fields))
 
 
 def parse_legal_hold(fields: dict[str, Any]) -> LegalHold:

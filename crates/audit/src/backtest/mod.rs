@@ -92,6 +92,7 @@ impl Auditor {
         source: Bytes,
         options: &'a BacktestOptions,
     ) -> Result<Backtest<'a, B>, AuditError> {
+        client.record_read("backtest", app_name, None).await?;
         options.check_period()?;
         let app = client.find_application(app_name).await?;
         let admission = self.admit_scan(app).await?;

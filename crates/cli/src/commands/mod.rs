@@ -1,5 +1,6 @@
 //! One module per command, each with `Arguments` and `run_command`.
 
+mod access_log;
 mod admin_log;
 mod agent;
 mod append;
@@ -128,6 +129,8 @@ pub enum Command {
     Backup(backup::Command),
     /// Print the log of administrative actions
     AdminLog(admin_log::Arguments),
+    /// Print who read inputs and past states, and whose requests were refused
+    AccessLog(access_log::Arguments),
     /// List, add, drain and remove nodes
     Node(node::Arguments),
     /// Renew certificates and rotate the certificate authority
@@ -198,6 +201,7 @@ impl Command {
             Self::LegalHold(command) => block_on(legal_hold::run_command(command)),
             Self::Delete(arguments) => block_on(delete::run_command(arguments)),
             Self::Backup(command) => block_on(backup::run_command(command)),
+            Self::AccessLog(arguments) => block_on(access_log::run_command(arguments)),
             Self::AdminLog(arguments) => block_on(admin_log::run_command(arguments)),
             Self::Node(arguments) => block_on(node::run_command(arguments)),
             Self::Certificates(arguments) => block_on(certificates::run_command(arguments)),

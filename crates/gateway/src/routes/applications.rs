@@ -196,6 +196,7 @@ pub(super) async fn run_candidate(
     request: Request,
 ) -> Result<Json<DryRunReport>, ApiError> {
     caller.authorize_prefix(Action::Deploy, &app, "").await?;
+    caller.record_read(&app, None).await?;
     let mut body = caller.read_body(&app, request, "the module", MAX_MODULE_BYTES).await?;
     let source = Bytes::from(std::mem::take(&mut body.bytes));
     let (client, defaults) = (&caller.gateway.audit_client, DryRunOptions::default());

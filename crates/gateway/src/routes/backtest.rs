@@ -98,6 +98,7 @@ pub(super) async fn run_backtest(
     for prefix in keys.iter().chain([&key_prefix]) {
         caller.authorize_prefix(Action::Deploy, &app, prefix).await?;
     }
+    caller.record_read(&app, Some(&key_prefix)).await?;
     let limits = LimitOverrides {
         gas_per_input: parameters.gas_per_input,
         memory_bytes: parameters.memory_bytes,

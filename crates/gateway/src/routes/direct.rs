@@ -51,6 +51,6 @@ impl DirectRoute {
                 ("/v1/apps/{app}/workloads/{key}/query", result.await.into_response())
             }
         };
-        observation.complete_response(route, response)
+        observation.complete_response(gateway, route, response)
     }
 }

@@ -1,5 +1,6 @@
 //! The routes. Each handler's attribute defines both its route and its OpenAPI operation.
 
+mod access_log;
 mod administration;
 mod append;
 mod applications;
@@ -27,7 +28,7 @@ use std::sync::Arc;
 use axum::{
     Json, Router,
     http::{Method, StatusCode, Uri},
-    middleware::from_fn,
+    middleware::from_fn_with_state,
     routing::get,
 };
 use utoipa_axum::{router::OpenApiRouter, routes};
@@ -81,6 +82,7 @@ pub(crate) fn create_router(gateway: Arc<Gateway>) -> Router {
         .routes(routes!(legal_holds::list_legal_holds))
         .routes(routes!(legal_holds::confirm_legal_holds))
         .routes(routes!(administration::read_admin_log))
+        .routes(routes!(access_log::read_access_log))
         .routes(routes!(health::get_status))
         .routes(routes!(health::get_load))
         .routes(routes!(health::get_metrics))
@@ -93,7 +95,7 @@ pub(crate) fn create_router(gateway: Arc<Gateway>) -> Router {
         .merge(console::create_router())
         .fallback(refuse_path)
         .method_not_allowed_fallback(refuse_method)
-        .layer(from_fn(observe_request))
+        .layer(from_fn_with_state(gateway.clone(), observe_request))
         .with_state(gateway)
 }
 

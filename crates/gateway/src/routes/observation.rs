@@ -1,16 +1,19 @@
 //! Records each request by its route pattern, which contains no key, and adds common headers.
 
-use std::{cell::RefCell, time::Instant};
+use std::{cell::RefCell, sync::Arc, time::Instant};
 
 use axum::{
     body::HttpBody,
-    extract::{MatchedPath, Request},
-    http::{HeaderValue, StatusCode, header},
+    extract::{MatchedPath, Request, State},
+    http::{HeaderValue, Method, StatusCode, Uri, header},
     middleware::Next,
     response::Response,
 };
 use foldhash::HashMap;
 use metrics::{Counter, Histogram};
+use tailfold_protocol::{access_log::Access, author::Author};
+
+use crate::{access::parse_token, access_log::describe_target, node::Gateway};
 
 /// The recorder finds a series under a lock that all threads share.
 #[derive(Default)]
@@ -28,6 +31,8 @@ pub(super) struct Observation {
     started_at: Instant,
     method: &'static str,
     has_body: bool,
+    /// What the access log needs if the request is refused.
+    request: (Method, Uri, Option<HeaderValue>),
 }
 
 impl Observation {
@@ -38,10 +43,35 @@ impl Observation {
             started_at: Instant::now(),
             method: method.unwrap_or("other"),
             has_body: !request.body().is_end_stream(),
+            request: (
+                request.method().clone(),
+                request.uri().clone(),
+                request.headers().get(header::AUTHORIZATION).cloned(),
+            ),
         }
     }
 
-    pub fn complete_response(self, route: &str, mut response: Response) -> Response {
+    fn record_refusal(&self, gateway: &Gateway, route: &str) {
+        let ((method, uri, authorization), map) = (&self.request, gateway.client.get_cluster_map());
+        let author = parse_token(authorization.as_ref()).and_then(|token| {
+            let token_hash = token.compute_hash();
+            Some(Author::new(&token_hash, &map.tokens.get(&token_hash)?.name))
+        });
+        gateway.client.record_refusal(Access::new_refusal(
+            author,
+            describe_target(method, route, uri.path()),
+        ));
+    }
+
+    pub fn complete_response(
+        self,
+        gateway: &Gateway,
+        route: &str,
+        mut response: Response,
+    ) -> Response {
+        if matches!(response.status(), StatusCode::UNAUTHORIZED | StatusCode::FORBIDDEN) {
+            self.record_refusal(gateway, route);
+        }
         let (method, status, elapsed) = (self.method, response.status(), self.started_at.elapsed());
         tracing::debug!(method, route, status = status.as_u16(), ?elapsed, "handled a request");
         SERIES.with_borrow_mut(|SeriesCache { durations, responses }| {
@@ -71,9 +101,13 @@ impl Observation {
     }
 }
 
-pub(super) async fn observe_request(request: Request, next: Next) -> Response {
+pub(super) async fn observe_request(
+    State(gateway): State<Arc<Gateway>>,
+    request: Request,
+    next: Next,
+) -> Response {
     let observation = Observation::start(&request);
     let pattern = request.extensions().get::<MatchedPath>().cloned();
     let route = pattern.as_ref().map_or("unknown", MatchedPath::as_str);
-    observation.complete_response(route, next.run(request).await)
+    observation.complete_response(&gateway, route, next.run(request).await)
 }

@@ -183,6 +183,7 @@ pub(super) async fn list_table_versions(
     Query(VersionParameters { limit }): Query<VersionParameters>,
 ) -> Result<Json<Vec<TableReport>>, ApiError> {
     caller.grant.authorize_action(Action::Audit, Scope::Application(&app))?;
+    caller.record_read(&app, None).await?;
     let limit = limit.unwrap_or(DEFAULT_VERSION_COUNT).min(MAX_VERSION_COUNT);
     Ok(Json(caller.gateway.audit_client.list_table_versions(&app, &table, limit).await?))
 }
@@ -212,6 +213,7 @@ pub(super) async fn read_table_row(
     Query(RowParameters { key, time, timezone }): Query<RowParameters>,
 ) -> Result<Json<TableRow>, ApiError> {
     caller.grant.authorize_action(Action::Audit, Scope::Application(&app))?;
+    caller.record_read(&app, None).await?;
     let time = time.map(|time| parse_query_time(&time, timezone.as_deref())).transpose()?;
     Ok(Json(caller.gateway.audit_client.read_table_row(&app, (&table, &key), time).await?))
 }

@@ -45,6 +45,7 @@ impl GroupApi<'_> {
             key_prefix: &grant.key_prefix,
         };
         (grant.authorize_action(Action::ReadOutputs, scope))
+            .inspect_err(|_| self.caller.record_refusal("outputs", None, None))
             .map_err(|error| Refusal::new(ResponseError::GroupAuthorizationFailed, error))
     }
 

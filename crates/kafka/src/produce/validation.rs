@@ -51,7 +51,7 @@ pub(super) fn check_partition_count(body: &[u8]) -> Result<(), ConnectionError> 
 /// The only batch of one partition in a request.
 pub(super) struct InputBatch<'a> {
     pub app: AppId,
-    grant: &'a Grant,
+    caller: &'a Caller,
     batch: Batch<'a>,
 }
 
@@ -99,7 +99,7 @@ impl<'a> InputBatch<'a> {
         {
             "the batch has a producer id with a negative epoch or sequence"
         } else {
-            return Ok(Self { app, grant: &caller.grant, batch });
+            return Ok(Self { app, caller, batch });
         };
         Err(Refusal::new(ResponseError::InvalidRecord, defect))
     }
@@ -177,8 +177,17 @@ impl<'a> InputBatch<'a> {
         })?;
         let key = str::from_utf8(key)
             .map_err(|_| Error::InvalidRequest("the key is not valid UTF-8".into()))?;
-        let Grant { name, key_prefix, .. } = self.grant;
+        let Grant { name, key_prefix, .. } = &self.caller.grant;
         if !has_prefix(key, key_prefix) {
+            self.caller.record_refusal(
+                "append",
+                self.caller
+                    .get_map()
+                    .applications
+                    .get(self.app.0 as usize)
+                    .map(|app| app.name.as_str()),
+                Some(key),
+            );
             return Err(Error::PermissionDenied(format!(
                 "token {name:?} covers only keys that start with {key_prefix:?}"
             )));

@@ -1,5 +1,6 @@
 //! Serves a shard during one leadership. Nothing here is replicated.
 
+pub(crate) mod access_log;
 mod observer;
 mod requests;
 
@@ -75,6 +76,9 @@ pub struct Leader {
     latency: LatencyRecorder,
     usage: UsageRecorder,
     batch_waits: BatchWaits,
+    accesses: tailfold_service::AccessRecorder,
+    /// Those whose barrier is in the entry that is being applied.
+    committed_access_waiters: Vec<access_log::AccessWaiter>,
     gateway_heartbeats: GatewayHeartbeats,
     last_entry_at: MonotonicTime,
 }
@@ -113,6 +117,8 @@ impl Leader {
             latency: LatencyRecorder::default(),
             usage: UsageRecorder::new(context.now.monotonic),
             batch_waits: BatchWaits::default(),
+            accesses: Default::default(),
+            committed_access_waiters: Vec::new(),
             gateway_heartbeats: GatewayHeartbeats::default(),
             last_entry_at: context.now.monotonic,
         }
@@ -182,6 +188,9 @@ impl Leader {
             store,
             &mut LeaderObserver { leader: self, context, applied_at },
         )?;
+        self.committed_access_waiters
+            .drain(..)
+            .for_each(|waiter| waiter.send_response(context, state));
         self.proposals.record_applied_entry();
         if let Some((workload, offset)) =
             self.proposals.speculative_inputs.record_applied_entry(state.time)
@@ -257,8 +266,13 @@ impl Leader {
             self.step_deadline = None;
             self.proposals.mark_steps_due();
         }
+        let has_access_log = state.active_version >= tailfold_protocol::version::FormatVersion::V5;
+        if let Some(batch) = self.accesses.take_due_batch(context, has_access_log) {
+            self.proposals.push_command(tailfold_shard_state::Command::RecordAccesses(batch));
+        }
         let deadlines = [
             digest_deadline,
+            self.accesses.get_next_deadline(),
             self.reads.poll_queries(context, (state, store), &self.isolation),
             self.reads.get_next_deadline(now),
             self.calls.get_next_deadline(),
@@ -449,7 +463,7 @@ impl Leader {
             false => MAX_UNCONFIRMED_INTERVAL / 2,
         };
         let interval = max_interval.min(state.retention.audit_horizon / 4);
-        if state.workloads.is_empty() {
+        if state.workloads.is_empty() && state.access_log.find_oldest_time().is_none() {
             return None;
         } else if now >= self.last_entry_at + interval {
             self.last_entry_at = now;

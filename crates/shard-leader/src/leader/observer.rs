@@ -128,6 +128,7 @@ impl ApplyObserver for LeaderObserver<'_, '_> {
                 requester.send_shard_result(self.context, response);
             }
             (Waiter::Read(read), None) => self.leader.reads.push_ready(*read),
+            (Waiter::Access(waiter), None) => self.leader.committed_access_waiters.push(waiter),
             (Waiter::Nobody, None) => {}
             _ => unreachable!("results arrive in the order of their waiters"),
         }

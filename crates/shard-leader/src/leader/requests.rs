@@ -16,6 +16,7 @@ use tailfold_storage::{GroupStore, Query};
 
 use super::Leader;
 use crate::{
+    accesses::{describe_target, list_accesses},
     admission::{check_group_growth, check_request},
     answers::{Answer, select_answer},
     attribution::attribute_request,
@@ -33,6 +34,9 @@ impl Leader {
     ) -> Result<(), Error> {
         let mut request = match request {
             Request::Shard(request) => request,
+            Request::AccessLog(request) => {
+                return self.accept_access_request(context, state, (session, requester), request);
+            }
             Request::ForwardMessages(delivery) => ShardRequest::DeliverMessages(delivery),
             _ => return Err(Error::InvalidRequest(format!("group {} is a shard", context.group))),
         };
@@ -44,8 +48,20 @@ impl Leader {
             requester.send_shard_result(context, Ok(ShardResponse::Appended(result.clone())));
             return Ok(());
         }
-        admission?;
-        attribute_request(context.cluster_map, state, &session, &mut request)?;
+        let map = context.cluster_map;
+        admission.inspect_err(|error| {
+            self.accesses.record_refusal(map, &session, error, || describe_target(map, &request))
+        })?;
+        if let Some(batch) =
+            self.count_accesses(context, state, list_accesses(map, &session, &request))
+        {
+            // The commit is also the read's barrier.
+            let read = self.reads.admit_read(PendingRead::new(requester, session, request))?;
+            self.proposals.push_command(Command::RecordAccesses(batch));
+            self.proposals.push_time_barrier(read);
+            return Ok(());
+        }
+        attribute_request(map, state, &session, &mut request)?;
         let origin = (Some(requester), session.token_hash);
         let mut push_inputs = |command| self.proposals.push_inputs(context, state, command, origin);
         match request {

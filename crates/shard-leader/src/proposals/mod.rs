@@ -51,6 +51,7 @@ pub(crate) const RETRY_INTERVAL: Duration = Duration::from_millis(5);
 pub(super) enum Waiter {
     Request(Requester),
     Read(Box<PendingRead>),
+    Access(crate::leader::access_log::AccessWaiter),
     Nobody,
 }
 
@@ -59,6 +60,7 @@ impl Waiter {
         match self {
             Self::Request(requester) => Some(*requester),
             Self::Read(read) => Some(read.requester),
+            Self::Access(waiter) => Some(waiter.requester),
             Self::Nobody => None,
         }
     }
@@ -152,6 +154,10 @@ impl Proposals {
 
     pub(super) fn push_time_barrier(&mut self, read: PendingRead) {
         self.control_commands.push_back((Command::AdvanceTime, Some(Waiter::Read(read.into()))));
+    }
+
+    pub(super) fn push_access_barrier(&mut self, waiter: crate::leader::access_log::AccessWaiter) {
+        self.control_commands.push_back((Command::AdvanceTime, Some(Waiter::Access(waiter))));
     }
 
     /// Bypasses admission, so that consumers can commit during an overload. A Kafka connection

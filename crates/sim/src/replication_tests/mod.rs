@@ -1,5 +1,6 @@
 //! Scripted replication scenarios. Durations are virtual, so a seed reproduces each one exactly.
 
+mod access_log;
 mod blobs;
 mod catch_up;
 mod clocks;

@@ -19,7 +19,8 @@ fn list_permitted_roles(method: &str, path: &str) -> &'static [&'static str] {
         (
             "get",
             "inputs" | "query" | "state" | "explain" | "verify" | "export" | "rejections"
-            | "search" | "states" | "admin-log" | "legal-holds" | "versions" | "rows",
+            | "search" | "states" | "admin-log" | "access-log" | "legal-holds" | "versions"
+            | "rows",
         ) => &["auditor"],
         (
             "get",

@@ -1,6 +1,7 @@
 //! The HTTP API and the command line, used as a user would use them.
 
 mod access;
+mod access_log;
 mod append_outcomes;
 mod audit;
 mod authors;

@@ -33,6 +33,8 @@ async fn a_connection_needs_a_token_that_is_still_valid() {
         assert!(peer.0.exchange_request(&request).await.is_err(), "{arguments}");
     }
     assert_input_count(&fixture, 0).await;
+    let is_logged = async || fixture.get("/v1/access-log").await.text.contains("authenticate");
+    wait_until("the access log has the refusal", is_logged).await.unwrap();
 }
 
 #[tokio::test(flavor = "multi_thread")]
