@@ -15,3 +15,18 @@ Only the second was built. Three things keep it small:
 
 A gateway that mixes many tokens in one session pays for the name and the id in each run of the WAL, and a Kafka part pays once. A segment
 pays once for each token in a block. With one input for each run or block, that is well above one byte.
+
+## Figures
+
+One pair of `bench --rate 15000 --workloads 1000 --duration 12s --shards 1 --agents 2 --seed 5`, with development builds on a busy machine
+that has no instruction counters:
+
+| | Without tokens | With |
+|---|---|---|
+| Bytes of level 0 segments for each input, with its output | 57.9 | 58.3 |
+| CPU seconds for each million inputs | 67.8 | 64.7 |
+
+The CPU times differ by less than their noise. The WAL's cost follows from the encoding, and was not measured: one byte for each batch.
+
+Tokens in the traffic of two scripted simulations changed their schedules, and both then missed their limits: a failover took 159 ms
+instead of at most 150, and a rebuild raised the p99 from 12 to 40 ms. The cause was not found. Those scenarios keep their traffic without tokens, and the rebuild fails with it too.
