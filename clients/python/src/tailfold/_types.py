@@ -232,7 +232,7 @@ def parse_input(line: dict[str, Any]) -> Input:
 
 def parse_access_log_entry(line: dict[str, Any]) -> AccessLogEntry:
     times = {name: datetime.fromisoformat(line[name]) for name in ("first_time", "last_time")}
-    fields = line | times
+    fields: dict[str, Any] = line | times
     return AccessLogEntry(*(fields[name] for name in AccessLogEntry._fields))
 
 
