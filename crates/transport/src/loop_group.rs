@@ -20,7 +20,7 @@ use crate::{
     Clock, EventLoop, LoopHandle, TransportError,
     commit_batcher::batch_commits,
     event_loop::wait_for_events,
-    polling::{Poller, shorten_time_slice},
+    polling::Poller,
     thread_plan::{LoopSample, ThreadPlanner},
 };
 
@@ -136,7 +136,6 @@ impl Group<'_> {
 
     /// Runs `members` on the calling thread.
     fn run_members(&self, mut members: Vec<&mut Member<'_>>) -> Result<(), TransportError> {
-        shorten_time_slice();
         let epoll = epoll::create(epoll::CreateFlags::CLOEXEC)
             .map_err(TransportError::map_system("epoll_create"))?;
         for (token, member) in (0..).zip(&members) {

@@ -16,8 +16,6 @@ use crate::{Clock, clock::read_cpu_clock};
 
 /// A thread polls for this long after its last event, so an idle agent or client uses no core.
 const POLLING_DURATION: Duration = Duration::from_millis(100);
-/// The kernel's minimum. A waking thread preempts a running one whose slice is longer.
-const TIME_SLICE: Duration = Duration::from_micros(100);
 
 static PROCESS_POLLING_TIME_NS: AtomicU64 = AtomicU64::new(0);
 
@@ -86,26 +84,6 @@ fn poll_until<E>(
     THREAD_POLLING_TIME.set(THREAD_POLLING_TIME.get() + polling_time);
     PROCESS_POLLING_TIME_NS.fetch_add(polling_time.as_nanos() as u64, Ordering::Relaxed);
     Ok(has_event)
-}
-
-/// Lets the calling thread preempt others when it wakes, without a larger share of the CPU. Its children
-/// do not inherit that. Linux ignores the request before release 6.12.
-pub fn shorten_time_slice() {
-    let size_bytes = size_of::<libc::sched_attr>();
-    // SAFETY: All zeros is a valid `sched_attr`, and both calls access only `size_bytes` of it.
-    let is_done = unsafe {
-        let mut attributes: libc::sched_attr = std::mem::zeroed();
-        libc::syscall(libc::SYS_sched_getattr, 0, &raw mut attributes, size_bytes, 0) == 0
-            && attributes.sched_policy == libc::SCHED_OTHER as u32
-            && {
-                attributes.sched_runtime = TIME_SLICE.as_nanos() as u64;
-                attributes.sched_flags = libc::SCHED_FLAG_RESET_ON_FORK as u64;
-                libc::syscall(libc::SYS_sched_setattr, 0, &raw const attributes, 0) == 0
-            }
-    };
-    if !is_done {
-        tracing::debug!("the thread keeps its time slice");
-    }
 }
 
 #[cfg(test)]

@@ -83,7 +83,6 @@ impl Readers {
         let (_cancellation, cancelled) = tokio::sync::oneshot::channel::<()>();
         let runtime = tokio::runtime::Handle::current();
         let run_subscriber = move || {
-            tailfold_transport::shorten_time_slice();
             runtime.block_on(async {
                 tokio::select! {
                     result = self.verify_outputs(subscription) => result,
