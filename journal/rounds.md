@@ -140,6 +140,7 @@ Any change of timing draws other random numbers. With all switches off and other
 The second test compared two p99 values that merges determined. Its small final segment size was meant to prevent merges, and instead gave each segment one of
 its own, which the simulated disk runs as one request of up to 40 ms. Without merges and scrubs, eight seeds have a p99 of 7 to 10 ms before the rebuild and
 10 to 18 ms during it. The test now requires under 20 ms in five seeds. Its earlier limit was between 24 and 78 ms, depending on the random draws.
+Without the bulk budget the p99 is 16 to 19 ms, and the median rises by about 40% instead of 15%, so the test also limits that rise to 30%.
 
 `a_node_whose_archive_is_a_copy_does_not_split_the_backup` failed in 4 of 64 seeds. It can kill the metadata group's leader before that node has announced the only batch
 that the copy lacks. If the node is elected again, its next batch is the latest, and the whole backup moves to the copy. With `backup wait` at most 100 ms after the restart, neither archive restored the reported

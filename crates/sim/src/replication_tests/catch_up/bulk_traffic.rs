@@ -120,7 +120,7 @@ fn require_rebuild_without_delays(seed: u64) -> Result<(), Violation> {
     let duration = simulation.measure_catch_up(&mut load, &nodes[..1], 60 * SECOND)?;
     let latencies = load.take_latencies(&simulation);
     assert!(
-        latencies[0] < 2 * normal[0] && latencies[1] < MAX_P99_LATENCY,
+        latencies[0] < normal[0].mul_f64(1.3) && latencies[1] < MAX_P99_LATENCY,
         "seed {seed}: latencies={latencies:.0?}, normally {normal:.0?}"
     );
     assert!(duration < 10 * SECOND, "seed {seed}: the rebuild took {duration:.1?}");
