@@ -34,8 +34,8 @@ Single runs of 3 s at 250,000 inputs/s, unless stated. Compare within a row: the
 | One socket for each lane and agent, with rounds of 2 ms | 4.45 / 7.0 / 30.6 | 4.22 / 6.6 / 26.9 | Yes |
 | One agent for each lane as well, bounded with `--agents 6` | 4.22 / 6.6 / 26.9 | 4.61 / 7.2 / 27.0 | No |
 | A thread for each leading lane, instead of one for all leaders | 4.70 / 8.8 / 25.6 | 4.32 / 6.4 / 27.9 | Above 80% load |
-| Rounds of 2 ms instead of 4 | 6.05 / 10.6 / 16.3 | 4.09 / 6.6 / 22.7 | From 200,000 inputs/s |
-| The same at 1,250,000 inputs/s | 7.65 / 21 / 13.4 | 6.24 / 23 / 15.5 | Yes |
+| Rounds of 2 ms instead of 4 | 6.05 / 10.6 / 16.3 | 4.09 / 6.6 / 22.7 | No: see the end |
+| The same at 1,250,000 inputs/s | 7.65 / 21 / 13.4 | 6.24 / 23 / 15.5 | No |
 | No timer for the shared WAL job, and no postponed followers | 4.09 / 6.6 / 22.7 | 3.98 / 6.5 / 23.0 | Yes |
 | No shared WAL job at all, at 25,000 inputs/s | CPU 87 | CPU 107 | No: one thread still shares it for one pass |
 | A WAL that starts with written files, with polling | 2.32 / 6.9 | 1.98 / 6.2 | With `low_latency` |
@@ -100,3 +100,6 @@ final code was not compared with c6c8a04a on two cores.
 
 Rounds of 2 ms are a trade: a quarter less at the median and a third less at the p99, for half as much CPU time again and a worse tail beside busy neighbors. With rounds of 4 ms the same commit had
 5.9 / 9.4 / 16, like c6c8a04a, so the shared sockets' gain does not show in the total.
+
+**The default stays at 4 ms.** Commit 4952e20a halved it from 200,000 inputs/s on a node, and a later one undid that. It met neither latency target, gave up the CPU target that 4 ms nearly meets, and was worse beside neighbors and
+at 1,250,000 inputs/s. Its threshold also served only a cluster of three nodes: the fleet's log nodes have less than half of that rate. `max_proposal_interval` and `--low-latency` make the trade for those who want it.

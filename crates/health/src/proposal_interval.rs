@@ -26,9 +26,6 @@ const INPUT_RATE_PER_MICROSECOND: u64 = 6;
 const MIN_INTERVAL_US: u64 = 512;
 /// The longest interval that the rate alone causes.
 const LOADED_INTERVAL_US: u64 = 4096;
-/// From this rate of a node, the inputs in half of that interval take about as much CPU time as the round's
-/// fixed costs, so the lane halves it.
-const FULL_ROUND_INPUT_RATE: u64 = 200_000;
 const RATE_SMOOTHING_TICKS: u64 = 4;
 /// The rate at which a frame waits about 1 ms for a leader's event loop. The wait grows with its square.
 const INPUTS_PER_SECOND_AT_1_MS: u64 = 60_000;
@@ -85,8 +82,7 @@ impl ProposalInterval {
             ..MIN_INTERVAL_US => 0,
             interval_us => {
                 let commit_latency_us = self.commit_latency.as_micros() as u64;
-                let max_us = LOADED_INTERVAL_US >> u32::from(node_rate >= FULL_ROUND_INPUT_RATE);
-                1 << interval_us.min(max_us).max(commit_latency_us).ilog2()
+                1 << interval_us.min(LOADED_INTERVAL_US).max(commit_latency_us).ilog2()
             }
         };
         self.interval = Duration::from_micros(interval_us).max(*bounds.start()).min(*bounds.end());
@@ -137,9 +133,7 @@ mod tests {
         for (rates, expected_us) in [
             ([2_000, 2_000, 100], 512),
             ([5_000, 5_000, 4_000], 2048),
-            ([3_000, 160_000, 0], LOADED_INTERVAL_US.into()),
-            ([3_000, 250_000, 0], 2048),
-            ([3_000, 2_000_000, 0], 2048),
+            ([3_000, 400_000, 0], LOADED_INTERVAL_US.into()),
             ([3_000, 0, 0], 0),
         ] {
             for _ in 0..100 {
