@@ -23,9 +23,9 @@ use crate::{
     workload::{SnapshotRefusal, Workload},
 };
 
+mod access_log;
 mod dormant_workloads;
 mod effects;
-
 mod logged_steps;
 mod open_faults;
 mod output_expiry;

@@ -1,6 +1,11 @@
 //! What trims keep of open faults, and how dismissals count them.
 
-use tailfold_protocol::{origin::Redrive, shard::OutputStart};
+use tailfold_protocol::{
+    author::{Author, encode_author},
+    origin::Redrive,
+    records::InputBatch,
+    shard::OutputStart,
+};
 use tailfold_storage::{Query, ReadResult, StorageError};
 
 use super::*;
@@ -94,4 +99,39 @@ fn a_dismissal_that_divides_a_range_subtracts_each_fault_once() {
         dismiss_faults(&mut shard, offsets, end);
         assert_eq!(shard.state.describe_application(APP).open_fault_count, expected, "end={end}");
     }
+}
+
+/// A known issue: the shard takes a copy's data and author from the request.
+#[test]
+#[should_panic(expected = "the copy has another author than its original")]
+fn a_copy_has_the_author_of_its_original() {
+    let mut shard = TestShard::new();
+    commit_input(&mut shard, Some(TRAP_REASON));
+    let (mut inputs, mut buffer) = (InputBatch::default(), Vec::new());
+    inputs.push(&InputRecord {
+        offset: InputOffset(0),
+        timestamp: shard.clock,
+        data: b"input",
+        cause: encode_author(Some(&Author::new(&Digest::default(), "other")), &mut buffer),
+    });
+    shard.apply_command(Command::Redrive(Redrive {
+        app: APP,
+        key: "merchant".into(),
+        inputs,
+        end: InputOffset(1),
+        scans_history: false,
+        dismissed_counts: Vec::new(),
+        call: None,
+        undismissed_end: InputOffset(0),
+        author: None,
+    }));
+    let query = Query::Inputs { workload: WORKLOAD, from: InputOffset(0), limit: 100 };
+    let Ok(ReadResult::Inputs(batch)) = shard.store.plan_read(query).execute() else {
+        panic!("the read of the inputs failed");
+    };
+    let authors = Vec::from_iter(batch.iter().map(|input| input.unwrap().cause.get_marks().author));
+    assert!(
+        authors.iter().all(|author| *author == authors[0]),
+        "the copy has another author than its original"
+    );
 }
