@@ -25,6 +25,11 @@ fn commit_input(shard: &mut TestShard, reason: Option<&str>) {
 fn trim_history(shard: &mut TestShard) {
     shard.send_chunk();
     shard.send_manifest(shard.get_position(), 1).unwrap();
+    expire_checkpoint(shard);
+}
+
+/// Takes a checkpoint, lets the horizon pass it, and runs the store's jobs.
+fn expire_checkpoint(shard: &mut TestShard) {
     shard.restart_from_checkpoint();
     shard.clock = shard.clock.saturating_add(HOUR * 9 / 10);
     shard.apply_command(Command::AdvanceTime);
@@ -87,6 +92,18 @@ fn trims_keep_only_open_faults_and_hide_them_from_other_reads() {
     dismiss_faults(&mut shard, &[0], 1);
     trim_history(&mut shard);
     assert_eq!(list_kept_offsets(&shard, 0), [[3, 5], [3, 5]]);
+}
+
+#[test]
+fn a_closed_fault_leaves_the_base_of_a_shard_without_later_records() {
+    let mut shard = TestShard::new();
+    shard.set_horizon(1, HOUR / 2);
+    (0..2).for_each(|_| commit_input(&mut shard, Some(TRAP_REASON)));
+    trim_history(&mut shard);
+    assert_eq!(list_kept_offsets(&shard, 0), [[0, 1], [0, 1]]);
+    dismiss_faults(&mut shard, &[0], 1);
+    expire_checkpoint(&mut shard);
+    assert_eq!(list_kept_offsets(&shard, 0), [[1], [1]]);
 }
 
 #[test]

@@ -1,18 +1,21 @@
 //! Compares the accounts and the disks with what the cluster has acknowledged.
 
-use std::{collections::BTreeMap, time::Duration};
+use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use futures_util::FutureExt;
 use tailfold_client::{Client, FaultSelection};
 use tailfold_protocol::{
-    DeploymentId, Error, InputOffset, Role,
+    DeploymentId, Error, GroupId, InputOffset, Role,
     deletion::DELETION_REASON,
     metadata::Change,
     records::{OutputBody, OutputRecord},
     shard::{ShardResponse, WorkloadInfo, WorkloadQuery},
 };
 use tailfold_runtime::Workload;
-use tailfold_storage::fs::{FileSystem, WriteMode};
+use tailfold_storage::{
+    fs::{FileSystem, WriteMode},
+    inspect_store,
+};
 use tokio::task::JoinHandle;
 
 use super::{APP, APP_NAME, INBOXES, MODULE, POLL_INTERVAL, WorkloadModel};
@@ -243,7 +246,11 @@ impl Simulation {
                 let is_deleted =
                     |text: &&[u8]| keys.iter().any(|key| text.eq_ignore_ascii_case(key.as_bytes()));
                 if let Some(text) = candidates.find(is_deleted) {
-                    return Some(format!("{path:?} of {node} has {}", text.escape_ascii()));
+                    let directory = path.parent().expect("a file has a directory");
+                    let store =
+                        inspect_store(Arc::new(disk.clone()), directory, GroupId(0), false, drop);
+                    let text = text.escape_ascii();
+                    return Some(format!("{path:?} of {node} has {text}: {store:?}"));
                 }
             }
         }

@@ -11,6 +11,14 @@ use crate::{
     record_sources::decode_output,
 };
 
+impl Segment {
+    /// The outputs of a base are the rejections that were open at its trim.
+    pub fn count_outputs(&self) -> Result<u64, StorageError> {
+        let root = SegmentReader::new(self, Access::Bulk).read_root()?;
+        Ok(root.list_tables(Stream::Outputs).map(|table| table.record_count).sum())
+    }
+}
+
 /// The ranges of open faults, by workload index.
 #[derive(Default)]
 pub(crate) struct OpenFaults(BTreeMap<u32, Vec<FaultRange>>);
@@ -32,10 +40,7 @@ impl OpenFaults {
     }
 
     /// Returns the rejections of `segments` that are in a range, by workload and key.
-    pub(super) fn list_rejections(
-        &self,
-        segments: &[Segment],
-    ) -> Result<Vec<RecordId>, StorageError> {
+    pub fn list_rejections(&self, segments: &[Segment]) -> Result<Vec<RecordId>, StorageError> {
         let mut rejections = Vec::new();
         for segment in segments.iter().take_while(|_| !self.is_empty()) {
             let mut reader = SegmentReader::new(segment, Access::Bulk);

@@ -253,7 +253,12 @@ impl GroupStore {
         let (manifest, directory) = (self.manifest.clone(), self.directory.clone());
         self.scheduler.spawn_job(Task::WriteManifest, JobClass::Background, move || {
             manifest.write(&directory)?;
-            Ok(Box::new(move |store| store.durable_manifest = manifest))
+            Ok(Box::new(move |store| {
+                if manifest.checkpoint.is_some() && store.corruption.is_none() {
+                    store.removal_queue.extend(store.superseded_paths.drain(..));
+                }
+                store.durable_manifest = manifest;
+            }))
         });
         Some(())
     }

@@ -92,6 +92,8 @@ pub struct GroupStore {
     corruption: Option<String>,
     /// Unreferenced files, oldest first.
     removal_queue: VecDeque<PathBuf>,
+    /// The files that [`Self::open_empty`] has found, until they join `removal_queue`.
+    superseded_paths: Vec<PathBuf>,
     scheduler: Scheduler,
     scrubber: Scrubber,
     base_compaction: BaseCompaction,

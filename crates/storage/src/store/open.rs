@@ -70,7 +70,7 @@ impl GroupStore {
     }
 
     /// Opens the store as empty after [`Self::open`] returned `Corrupt`. Its old files stay until
-    /// it is opened again with a new checkpoint.
+    /// a new checkpoint without damaged files is durable.
     pub fn open_empty(
         storage: &Storage,
         path: &Path,
@@ -78,8 +78,12 @@ impl GroupStore {
         executor: Arc<dyn Executor>,
         seed: u64,
     ) -> Result<Self, StorageError> {
-        let (directory, _) = open_directory(storage, path, group)?;
-        Ok(Self::new(directory, Manifest::default(), TailTable::default(), executor, seed))
+        let (directory, names) = open_directory(storage, path, group)?;
+        let mut store =
+            Self::new(directory, Manifest::default(), TailTable::default(), executor, seed);
+        let file_names = names.iter().filter(|name| parse_file_id(name).is_some());
+        store.superseded_paths = file_names.map(|name| path.join(name)).collect();
+        Ok(store)
     }
 
     /// Deletes the files of a store that is not open. Blocks. A crash during the call leaves a
@@ -129,6 +133,7 @@ impl GroupStore {
             corruption: None,
             scheduler: Scheduler::new(executor, seed),
             removal_queue: Default::default(),
+            superseded_paths: Vec::new(),
             scrubber: Scrubber::default(),
             base_compaction: Default::default(),
             is_uploader: true,

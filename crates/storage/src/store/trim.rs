@@ -7,7 +7,9 @@
 
 use std::{collections::VecDeque, io::ErrorKind};
 
-use tailfold_protocol::{legal_hold::HoldStarts, machine::JobClass, version::FormatVersion};
+use tailfold_protocol::{
+    LogIndex, legal_hold::HoldStarts, machine::JobClass, version::FormatVersion,
+};
 
 use super::{
     GroupStore,
@@ -30,6 +32,8 @@ pub(super) struct BaseCompaction {
     is_join_postponed: bool,
     /// Whether the last trim lacked space, and its inputs could not become bases.
     pub should_archive_expired: bool,
+    /// The file id of the last base that was searched for closed faults, and the index of those faults.
+    last_fault_search: Option<(u64, LogIndex)>,
 }
 
 /// What a trim adds to the manifest apart from its base.
@@ -68,7 +72,7 @@ impl GroupStore {
             .or(should_join.then(|| &segments[..base_count]))
             .map(<[Segment]>::to_vec)
         else {
-            return self.start_base_compaction();
+            return self.start_base_compaction().or_else(|| self.start_closed_fault_removal());
         };
         let held_budget_bytes = Some(self.compute_held_budget()).filter(|bytes| *bytes > 0)?;
         let (read_rules, has_archive) = (self.prepare_rule_read()?, storage.archive.is_some());
@@ -148,11 +152,43 @@ impl GroupStore {
         let Some(range) = self.find_segments(inputs) else { return };
         let queue = inputs.iter().map(|segment| segment.file.id).collect();
         self.base_compaction =
-            BaseCompaction { queue, is_join_postponed: true, should_archive_expired: false };
+            BaseCompaction { queue, is_join_postponed: true, ..Default::default() };
         self.edit_manifest(|manifest| {
             manifest.segments.splice(range, inputs.iter().map(Segment::convert_to_base));
             results.add_to(manifest);
         });
+    }
+
+    /// Drops the records of closed faults from a base that no segment follows, and so no trim either.
+    fn start_closed_fault_removal(&mut self) -> Option<()> {
+        let Manifest { segments, workload_runs, version, .. } = &*self.manifest;
+        let [base] = &segments[..] else { return None };
+        let search = Some((base.file.id, workload_runs.last()?.last_index));
+        if base.stage != Stage::Base
+            || *version < FormatVersion::V5
+            || self.base_compaction.last_fault_search == search
+            || self.manifest.list_files().any(|file| file.is_remote())
+        {
+            return None;
+        }
+        let (inputs, input_floors) = ([base.clone()], self.input_floors.clone());
+        let read_rules = self.prepare_rule_read()?;
+        self.scheduler.spawn_job(Task::Trim, JobClass::Maintenance, move || {
+            let (output_count, mut trimmed) = (inputs[0].count_outputs()?, None);
+            if output_count > 0 {
+                let faults = read_rules()?.faults;
+                if (faults.list_rejections(&inputs)?.len() as u64) < output_count {
+                    trimmed = Some(trim_segments(&inputs, &faults, &input_floors)?);
+                }
+            }
+            Ok(Box::new(move |store| {
+                store.base_compaction.last_fault_search = search;
+                if let Some(base) = trimmed {
+                    store.replace_segments(&inputs, base, |_| ());
+                }
+            }))
+        });
+        Some(())
     }
 
     fn start_base_compaction(&mut self) -> Option<()> {

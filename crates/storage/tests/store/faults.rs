@@ -160,10 +160,10 @@ fn deletes_nothing_when_the_manifest_is_damaged_or_missing() {
 
         replica.install_from(&peer);
         replica.run_until_idle();
-        replica.reopen().unwrap();
-        replica.run_until_idle();
         let is_old = |file: &(_, _)| file.0 != manifest_path && files.contains(file);
         assert!(!replica.disk.list_files().iter().any(is_old));
+        replica.reopen().unwrap();
+        replica.run_until_idle();
         check_replica(&replica, &model).unwrap();
     }
 }
