@@ -24,3 +24,16 @@ Only the chosen designs were built. The others were rejected on paper.
 - No boundary may follow the deletion. A migration or a rollback could otherwise pause a workload that nobody can resume usefully.
 - A chunk of an abandoned snapshot can arrive after the final one, and no later snapshot would let a trim remove it. It is dropped.
 - Bounds of idempotency keys, skips and a migration's failure hold texts that a producer or a guest chose. They are erased with the key.
+
+## Data that stayed
+
+The simulator's search of the disks found a deleted key or its data in 4 of 179 seeds, and at a later commit in 3 of 700. The variant with restores showed a third cause.
+
+- A replica whose manifest was damaged at its start kept all its old files until the next start, which can be years later. They are now
+  deleted once the fetched checkpoint is durable and intact.
+- A base keeps the records of open faults, and only a trim rewrote it. A shard without further records has no trim. Such a shard now counts the
+  open rejections in its base after each change to the workload table, and rewrites the base if one has closed.
+- A release waited while too many held segments awaited their upload, so one failing upload stopped it, and all trims. Local segments are now
+  released without that budget.
+
+Two releases at the same shard time were a wrong guess: the time increases with each entry, and no job starts inside one.

@@ -170,24 +170,12 @@ fn credits_every_capture_once_despite_rejections_and_restores() {
 
 #[test]
 fn keeps_held_history_and_erases_deleted_accounts() {
-    let select_variant =
-        |seed| if seed < 12 { Variant::Retention } else { Variant::RestoredRetention };
-    let results = Vec::from_iter((0..16).map(|seed| run_variant(seed, select_variant(seed))));
-    let violations = Vec::from_iter(results.iter().filter_map(|result| result.as_ref().err()));
-    // About 2% of the seeds reach the known issue of the next test, after all other checks.
-    let is_known =
-        violations.iter().all(|violation| violation.detail.contains(".segment\" of log-"));
-    assert!(is_known && violations.len() <= 2, "{violations:?}");
+    let mut summaries = run_seeds(0..12, Variant::Retention);
+    summaries.extend(run_seeds(12..16, Variant::RestoredRetention));
     for name in ["verified holds", "erased accounts"] {
-        let total: u64 = results.iter().flatten().map(|summary| summary.counts[name]).sum();
+        let total: u64 = summaries.iter().map(|summary| summary.counts[name]).sum();
         assert!(total > 20, "{name}: {total}");
     }
-}
-
-#[test]
-#[ignore = "fails because of a known issue, and takes minutes"]
-fn erases_deleted_accounts_from_every_segment() {
-    run_seeds(100..300, Variant::Retention);
 }
 
 #[test]

@@ -53,24 +53,29 @@ impl GroupStore {
 
     /// A replica that replays its log can have segments of holds that it has yet to apply. Those
     /// follow every release that it knows.
+    ///
+    /// Only the rewrite of an archived segment takes disk space, so the others need no budget. They
+    /// would otherwise wait for an upload that their release makes unnecessary.
     pub(super) fn start_held_release(&mut self) -> Option<()> {
         let held = self.manifest.held_segments.iter();
         let mut held = held.filter(|held| held.precedes_release(self.holds.released_at)).peekable();
         held.peek()?;
-        let mut budget_bytes = Some(self.compute_held_budget()).filter(|bytes| *bytes > 0)?;
+        let mut budget_bytes = self.compute_held_budget();
+        let mut held = held.filter(|held| budget_bytes > 0 || !held.is_archived()).peekable();
+        held.peek()?;
         let (segments, read_rules) = (Vec::from_iter(held.cloned()), self.prepare_rule_read()?);
         let is_remote = segments.iter().any(|held| held.is_archived() || held.file.is_remote());
         let job = move || -> Result<Completion, StorageError> {
             let (rules, mut replacements) = (read_rules()?, Vec::new());
             for segment in segments {
-                let kept = remove_released_workloads(&segment, &rules)?;
-                let rewritten = kept.as_ref().filter(|kept| kept.file.id != segment.file.id);
-                budget_bytes =
-                    budget_bytes.saturating_sub(rewritten.map_or(0, |new| new.raw_bytes));
-                replacements.push((segment, kept));
-                if budget_bytes == 0 {
-                    break;
+                if budget_bytes == 0 && segment.is_archived() {
+                    continue;
                 }
+                let kept = remove_released_workloads(&segment, &rules)?;
+                let fetched =
+                    kept.as_ref().filter(|kept| segment.is_archived() && !kept.is_archived());
+                budget_bytes = budget_bytes.saturating_sub(fetched.map_or(0, |new| new.raw_bytes));
+                replacements.push((segment, kept));
             }
             Ok(Box::new(move |store| store.replace_held_segments(replacements)))
         };
