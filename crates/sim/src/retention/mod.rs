@@ -75,7 +75,9 @@ impl Accounts {
     pub fn record_restore(&mut self, time: Timestamp) {
         for model in self.models.lock().values_mut() {
             model.inputs.retain(|input| input.timestamp <= time);
-            model.deletion.take_if(|deletion| deletion.deleted_at > time);
+            // A workload of a deleted application exists only from its first input on.
+            let is_absent = |deletion: &Deletion| deletion.offset.0 == 0 && model.inputs.is_empty();
+            model.deletion.take_if(|deletion| deletion.deleted_at > time || is_absent(deletion));
             model.holds.retain(|_, (_, held_at)| *held_at <= time);
         }
     }

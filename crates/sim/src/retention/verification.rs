@@ -98,11 +98,21 @@ async fn check_workload(
     }
     replay_history(client, (info, model), start.min(info.input_tail)).await?;
     let Some(deletion) = info.deletion else { return Ok(()) };
-    let outputs = client.read_outputs_of_inputs(APP, &info.key, deletion.offset, 1024).await?;
+    let mut pages =
+        vec![client.read_outputs_of_inputs(APP, &info.key, deletion.offset, 1024).await?];
+    // A read from the archive can end early.
+    while let Some(last) = pages[pages.len() - 1].iter().flatten().last()
+        && let query =
+            (WorkloadQuery::Outputs { from: last.offset + 1, limit: 1024, wait: Duration::ZERO })
+        && let ShardResponse::Outputs(page) = client.read_workload(APP, &info.key, query).await?
+    {
+        pages.push(page);
+    }
     // The timers that are due at the deletion precede it.
     let is_late =
         |output: &OutputRecord| output.timer_id.is_none() || output.input_offset > deletion.offset;
-    let outputs = Vec::from_iter(outputs.iter().flatten().filter(is_late));
+    let outputs =
+        Vec::from_iter(pages.iter().flat_map(|page| page.iter().flatten()).filter(is_late));
     let is_rejection =
         |body| matches!(body, OutputBody::Rejected { reason } if reason.ends_with(DELETION_REASON));
     let mut late_inputs =
@@ -138,7 +148,7 @@ async fn check_accounts(
             {
                 continue;
             }
-            return Err(format!("{key} does not exist").into());
+            return Err(format!("{key} does not exist: {model:?}").into());
         };
         let result = check_workload(&client, &info, model).await;
         result.map_err(|mismatch| format!("{mismatch}: {info:?}, {model:?}"))?;
