@@ -37,3 +37,6 @@ The simulator's search of the disks found a deleted key or its data in 4 of 179 
   released without that budget.
 
 Two releases at the same shard time were a wrong guess: the time increases with each entry, and no job starts inside one.
+
+With unequal clocks, a restore could also keep a shard's deletion and lose its earlier record in the metadata group, which then never forgot
+the key. The shard now stamps a deletion after the version of the cluster map that followed the record.

@@ -50,9 +50,9 @@ impl Client {
         if let Some(deletion) = check_workload(app_name, key, info.as_ref())? {
             return Ok(deletion);
         }
-        self.apply_change(Change::RecordDeletion { app: app_name.into(), key: key.into() }, actor)
-            .await?;
-        let request = ShardRequest::DeleteWorkload { app, key: key.into() };
+        let change = Change::RecordDeletion { app: app_name.into(), key: key.into() };
+        let map_version = self.apply_change(change, actor).await?.version;
+        let request = ShardRequest::DeleteWorkload { app, key: key.into(), map_version };
         let response = self.request_shard(self.locate_shard(app, key), request).await?;
         let info = expect_variant!(response, ShardResponse::Workload)?;
         check_workload(app_name, key, info.as_deref())?.ok_or_else(|| {

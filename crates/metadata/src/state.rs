@@ -154,6 +154,8 @@ impl MetadataState {
             Change::RecordDeletion { app, key } => {
                 let hash = KeyHash::from_key(map.find_application(app)?, key);
                 let workload = describe_workloads(app, Some(key))?;
+                // The new map's version orders the shard's deletion after this record.
+                self.replace_map(map, time);
                 return Ok(Some(format!(
                     "started deleting {workload}, whose key has the hash {hash}"
                 )));

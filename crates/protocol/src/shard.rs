@@ -152,6 +152,8 @@ pub enum ShardRequest {
     DeleteWorkload {
         app: AppId,
         key: String,
+        /// That of a cluster map after the deletion's record in the metadata group.
+        map_version: u64,
     },
 }
 

@@ -120,8 +120,12 @@ pub fn check_request(
             check_import_request(state, import, |key| check_shard(context, import.app, key))?;
             check_disks(context)
         }
-        ShardRequest::DeleteWorkload { app, key } => {
+        ShardRequest::DeleteWorkload { app, key, map_version } => {
             authorize_application(map, session, Action::Administer, *app)?;
+            if map.version < *map_version {
+                let reason = format!("the shard has not received cluster map {map_version} yet");
+                return Err(Error::Unavailable(reason));
+            }
             state.active_version.require(FormatVersion::V5, "a deletion")?;
             Error::check_size("the key", key.len(), tailfold_protocol::limits::MAX_KEY_BYTES)?;
             check_shard(context, *app, key)?;

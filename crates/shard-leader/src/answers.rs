@@ -66,7 +66,7 @@ pub fn select_answer(
             };
             return select_workload_answer(describer, store, workload, index, query);
         }
-        ShardRequest::DeleteWorkload { app, key } => {
+        ShardRequest::DeleteWorkload { app, key, .. } => {
             let workload = WorkloadRef::Key { app: *app, key: key.clone() };
             let (index, query) = (state.find_workload(*app, key), WorkloadQuery::Describe);
             return select_workload_answer(describer, store, &workload, index, &query);

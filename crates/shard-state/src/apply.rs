@@ -210,7 +210,7 @@ impl ShardState {
                     let result = self.apply_import(&request, store, observer);
                     observer.handle_result(CommandResult::Imported(result));
                 }
-                Command::DeleteWorkload { app, key } => {
+                Command::DeleteWorkload { app, key, .. } => {
                     self.delete_workload((app, &key), store, observer)
                 }
                 Command::DeleteApplication { app, .. } => {

@@ -199,6 +199,7 @@ pub enum Command {
     DeleteWorkload {
         app: AppId,
         key: String,
+        map_version: u64,
     },
     /// Starts or continues the deletion that the cluster map has had since `deleted_at`.
     DeleteApplication {
@@ -239,6 +240,7 @@ impl Command {
             | Self::StartRestoreDrain { map_version: micros }
             | Self::EndRestorePause { map_version: micros }
             | Self::SetRetention { map_version: micros, .. }
+            | Self::DeleteWorkload { map_version: micros, .. }
             | Self::SetDirectory { map_version: micros, .. } => {
                 Some(Timestamp(micros.cast_signed()))
             }

@@ -122,8 +122,8 @@ impl Leader {
                 let read = self.reads.admit_read(PendingRead::new(requester, session, request))?;
                 self.proposals.push_time_barrier(read);
             }
-            ShardRequest::DeleteWorkload { app, ref key } => {
-                let command = Command::DeleteWorkload { app, key: key.clone() };
+            ShardRequest::DeleteWorkload { app, ref key, map_version } => {
+                let command = Command::DeleteWorkload { app, key: key.clone(), map_version };
                 let read = self.reads.admit_read(PendingRead::new(requester, session, request))?;
                 self.proposals.push_command(command);
                 self.proposals.push_time_barrier(read);

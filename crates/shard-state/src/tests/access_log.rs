@@ -63,7 +63,11 @@ fn the_erasure_of_a_key_covers_a_read_after_the_deletion() {
     let mut shard = TestShard::new();
     shard.set_horizon(1, HOUR / 2);
     shard.append_inputs(1);
-    shard.apply_command(Command::DeleteWorkload { app: APP, key: "merchant".into() });
+    shard.apply_command(Command::DeleteWorkload {
+        app: APP,
+        key: "merchant".into(),
+        map_version: 0,
+    });
     assert_eq!(shard.get_verdict(&shard.build_step(2)), StepVerdict::Committed);
     shard.send_chunk();
     shard.send_manifest(shard.get_position(), 1).unwrap();
