@@ -179,6 +179,12 @@ fn keeps_held_history_and_erases_deleted_accounts() {
 }
 
 #[test]
+#[ignore = "fails because of a known issue, and takes minutes"]
+fn answers_in_time_after_restores_with_held_history() {
+    run_seeds(16..1000, Variant::RestoredRetention);
+}
+
+#[test]
 fn imports_each_record_once_and_repeats_no_payout_of_the_old_system() {
     let mut summaries = run_seeds(0..30, Variant::Imports);
     summaries.extend(run_seeds(30..36, Variant::RestoredImports));
