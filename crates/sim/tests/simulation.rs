@@ -14,13 +14,16 @@ const FURTHER_SEED_COUNT: u64 = 10;
 /// Runs `seeds` on all cores, requires each to pass, and returns their summaries in order.
 fn run_seeds(seeds: Range<u64>, variant: Variant) -> Vec<RunSummary> {
     let run_seed = |seed| {
-        run_variant(seed, variant).unwrap_or_else(|violation| {
+        run_variant(seed, variant).map_err(|violation| {
             let name = clap::ValueEnum::to_possible_value(&variant).unwrap();
             let options = format!("--variant {} --first-seed {seed} --log info", name.get_name());
-            panic!("{violation}\nreplay with: cargo run -p tailfold-sim -- {options}")
+            format!("{violation}\nreplay with: cargo run -p tailfold-sim -- {options}")
         })
     };
-    Vec::from_iter(seeds).into_par_iter().with_max_len(1).map(run_seed).collect()
+    let runs: Result<_, _> =
+        Vec::from_iter(seeds).into_par_iter().with_max_len(1).map(run_seed).collect();
+    // The output of a pool's thread belongs to the test that started it.
+    runs.unwrap_or_else(|message| panic!("{message}"))
 }
 
 /// Adds the next seeds to `runs`, which start at seed 0, until one has `event`. Only a few percent of
