@@ -282,13 +282,20 @@ def check_answers(cluster: Cluster, old: Path, new: Path, answers: dict[str, lis
         lines = cluster.run_command(binary, f"{SUBSCRIBE} after.cursor")
         offsets = [line["input_offset"] for line in lines if "input_offset" in line]
         check_fields("resumed offsets", offsets, list(range(PAYMENT_COUNT, cluster.payment_count)))
-        cluster.run_command(binary, f"export {APP} {KEY} after.tfx --force")
-        for verifier in [old, new]:
-            cluster.run_command(verifier, "verify --file before.tfx")
-            cluster.run_command(verifier, "verify --file after.tfx")
-        cluster.run_command(binary, f"verify {APP}")
+        cluster.run_command(binary, "verify --file before.tfx")
         cluster.run_command(binary, "status --check")
         cluster.run_load(binary, "digest")
+    # The latest inputs record their token, which the old release cannot hash.
+    for command in [
+        f"export {APP} {KEY} after.tfx --force",
+        f"verify {APP}",
+        "verify --file after.tfx",
+    ]:
+        cluster.run_command(new, command)
+        arguments = [str(old), *command.replace("after.tfx --force", "refused.tfx").split()]
+        result = subprocess.run(arguments, cwd=cluster.directory, capture_output=True, check=False)
+        is_refused = result.returncode == 1 and b"the cause of input" in result.stderr
+        check_fields(f"the old client's `{command}` is refused", is_refused, True)
 
 
 def check_rolling_upgrade(cluster: Cluster, old: Path, new: Path) -> None:
