@@ -24,16 +24,30 @@ A timer's outputs have the offset of the input that it precedes. A live input ca
 - **The runtime marks each transaction.** It would need the cutover in every later input, and a new field in steps and effects.
 - **The shard keeps the two kinds apart** (chosen). Where they meet, it saves an input that only fires the timers up to a time. An
   output or a message is then imported if its input's offset is, which the shard decides alone. The same rule covers a redrive after the
-  cutover: a live input first fires the timers that are due, and an imported one afterward fires those that the copy has set for the past.
+  cutover: a live input first fires the timers that are due, and an imported one afterward fires those that the copy has set up to the cutover.
 
 The extra input is saved only if the workload has a due timer or waiting inputs, so `--finish` touches no workload, and an idle ledger gets none.
 
-A redrive that saw its original time would compute historical deadlines, but a guest's time would then decrease, and the store's index needs
-the order. Marking every descendant of its timers as imported would silently withhold a recurring payout for ever. So a timer that a redrive sets
-for the future is live, and the manual says so.
-
 Imported outputs are left out of the watermarks of their application. A subscriber from the earliest output skips them as it skips other
 applications' outputs, without reading them, and a Kafka consumer shows no lag.
+
+## The time of a redrive
+
+A redrive first saw the current time, or the latest record's during the import. A guest that adds a delay to its timestamp then set a live timer,
+which repeated a payout of the old system. The simulator missed this, because its guest reads absolute deadlines from the input.
+
+| Option | Gain | Cost |
+|---|---|---|
+| The current time, and a warning in the manual (the first design) | A guest's time never decreases | An old payout is repeated by default |
+| Every descendant of the copy's timers is imported | No repetition | A recurring payout is silently withheld for ever |
+| The redrive is refused after `--finish` | No repetition after it | A defect that is found late cannot be repaired, and a redrive before `--finish` still shifts its deadlines |
+| **The mark `original_time` has the guest's time** | The deadlines are those of the original, so one rule, the cutover, classifies every timer | A guest's time can decrease at a redrive |
+
+The copy's timestamp still ascends, as the store's index needs. The fold sets the timers' clock back to the mark, so that the handlers of the copy's timers
+get their deadlines as times, and the shard first fires the timers that are due under the old clock. A redriven timer keeps the redrive's time in the order of
+transactions, because an earlier one would precede the deployment that repairs it. Only its handler gets the original time.
+
+The simulator's guest now checks that each imported input, also a copy, receives the time in its record.
 
 ## Each record once
 

@@ -196,7 +196,7 @@ impl Explainer {
                 Some(_) => Default::default(),
                 None => crate::AuthorReport::from_input(input),
             },
-            handler_time: transaction.timer.map(|timer| timer.time),
+            handler_time: transaction.timer.map(|timer| timer.guest_time),
             restored_time: None,
             imported_at: input.cause.get_marks().imported_at,
             timers: Vec::new(),

@@ -59,8 +59,15 @@ fn describe_replay(
 /// input follows the period, so the frame has only what selects the timers and their tables.
 fn build_closing_frame(span: &Span, start: OutputOffset, end: Position) -> Result<Frame, Error> {
     let (input, mut mark) = (get_first_input(&span.inputs)?, Vec::new());
-    let InputMarks { restored_time, table_version, .. } = input.cause.get_marks();
-    let marks = InputMarks { restored_time, table_version, ..InputMarks::default() };
+    let InputMarks { restored_time, imported_at, original_time, table_version, .. } =
+        input.cause.get_marks();
+    let marks = InputMarks {
+        restored_time,
+        imported_at,
+        original_time,
+        table_version,
+        ..InputMarks::default()
+    };
     let cause = EncodedCause::default().with_marks(&marks, &mut mark);
     let mut inputs = InputBatch::default();
     inputs.push(&InputRecord { data: &[], cause, ..input });

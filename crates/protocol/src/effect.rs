@@ -96,6 +96,9 @@ pub struct InputMarks<'a> {
     /// Present for an imported input: the shard time at which it was saved. The timestamp of a record from a
     /// file is its time in the system that it came from.
     pub imported_at: Option<Timestamp>,
+    /// Present for the redrive of an imported fault: the timestamp of the original. The guest receives it
+    /// instead of the copy's, and no timer with a later deadline precedes the copy.
+    pub original_time: Option<Timestamp>,
     /// The version of the application's tables that the input reads.
     pub table_version: Option<u64>,
     /// The token that appended the input, or the original of a redriven one.
@@ -113,12 +116,14 @@ const TABLE_VERSION_TAG: u8 = 0x7d;
 const AUTHOR_TAG: u8 = 0x7c;
 const REDRIVEN_BY_TAG: u8 = 0x7a;
 const DELETED_TAG: u8 = 0x7b;
+const ORIGINAL_TIME_TAG: u8 = 0x79;
 
 impl<'a> InputMarks<'a> {
     #[inline]
     fn encode_into(&self, buffer: &mut Vec<u8>) {
         encode_mark(RESTORED_TIME_TAG, self.restored_time, buffer);
         encode_mark(IMPORTED_AT_TAG, self.imported_at, buffer);
+        encode_mark(ORIGINAL_TIME_TAG, self.original_time, buffer);
         encode_mark(TABLE_VERSION_TAG, self.table_version, buffer);
         self.author.into_iter().for_each(|author| author.encode_into(AUTHOR_TAG, buffer));
         self.redriven_by.into_iter().for_each(|author| author.encode_into(REDRIVEN_BY_TAG, buffer));
@@ -131,6 +136,7 @@ impl<'a> InputMarks<'a> {
         Self {
             restored_time: decode_mark(RESTORED_TIME_TAG, bytes),
             imported_at: decode_mark(IMPORTED_AT_TAG, bytes),
+            original_time: decode_mark(ORIGINAL_TIME_TAG, bytes),
             table_version: decode_mark(TABLE_VERSION_TAG, bytes),
             author: AuthorMark::decode_prefix(AUTHOR_TAG, bytes),
             redriven_by: AuthorMark::decode_prefix(REDRIVEN_BY_TAG, bytes),
@@ -229,7 +235,7 @@ mod tests {
         let dismissal = InputCause::DismissTimers { end: InputOffset(7) };
         let (encoded, mut buffer) = (encode_value(&dismissal), Vec::new());
         let author = crate::author::Author::new(&crate::Digest([0x7c; 32]), "till");
-        for bits in 0..64 {
+        for bits in 0..128 {
             let marks = InputMarks {
                 restored_time: (bits & 1 != 0).then_some(Timestamp(5)),
                 imported_at: (bits & 2 != 0).then_some(Timestamp(-6)),
@@ -237,6 +243,7 @@ mod tests {
                 author: (bits & 8 != 0).then_some(author.as_mark()),
                 redriven_by: (bits & 16 != 0).then_some(author.as_mark()),
                 is_deleted: bits & 32 != 0,
+                original_time: (bits & 64 != 0).then_some(Timestamp(7)),
             };
             let marked = EncodedCause(&encoded).with_marks(&marks, &mut buffer);
             assert_eq!((marked.get_marks(), marked.decode().unwrap()), (marks, Some(dismissal)));

@@ -64,7 +64,7 @@ struct TimerTable {
 #[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub(crate) struct TimerClock {
     /// The time of the last accepted guest call under the rules of format version 3. From version 4, an
-    /// input of a restore's pause counts as one at the restored time.
+    /// input of a restore's pause counts as one at the restored time. The redrive of an imported fault sets it back.
     time: Timestamp,
     /// A timer with [`Trigger::Input`] and a deadline from this time on is adopted: it fires like
     /// one with [`Trigger::Time`]. An earlier one may have faulted, and must not fire again.
@@ -76,8 +76,10 @@ pub(crate) struct TimerClock {
 pub struct DueTimer {
     pub timer_id: TimerId,
     pub deadline: Timestamp,
-    /// What its handler receives as the timestamp.
+    /// Its time in the order of the workload's transactions.
     pub time: Timestamp,
+    /// What its handler receives as the timestamp. Differs from `time` only in the redrive of an imported timer.
+    pub guest_time: Timestamp,
     /// `None` for a timer that was set under the rules of format version 2.
     pub set_by: Option<InputOffset>,
     chain_length: u32,
@@ -121,7 +123,10 @@ fn list_changes(effects: &[u8]) -> impl Iterator<Item = (TimerId, Option<Timesta
 fn get_due_time(input: &InputRecord<'_>) -> Timestamp {
     match input.cause.decode() {
         Ok(Some(InputCause::AdvanceTime { due_by })) => due_by,
-        _ => input.cause.find_restored_time().unwrap_or(input.timestamp),
+        _ => {
+            let marks = input.cause.get_marks();
+            marks.original_time.or(marks.restored_time).unwrap_or(input.timestamp)
+        }
     }
 }
 
@@ -234,7 +239,12 @@ impl PendingTimers {
         };
         let Timer { trigger, deadline, set_by, chain_length } = table.by_id[&timer_id];
         let set_by = (trigger != Trigger::Input).then_some(set_by);
-        Some(DueTimer { timer_id, deadline, time: time.max(self.clock.time), set_by, chain_length })
+        let time = time.max(self.clock.time);
+        let guest_time = match trigger {
+            Trigger::Redrive(_) if input.is_imported() => deadline,
+            _ => time,
+        };
+        Some(DueTimer { timer_id, deadline, time, guest_time, set_by, chain_length })
     }
 
     fn replace_timer(&mut self, timer_id: TimerId, timer: Option<Timer>) {
@@ -250,11 +260,13 @@ impl PendingTimers {
         self.replace_timer(timer_id, None);
     }
 
-    /// Keeps `timer`, which faulted before the input at `offset`, for a redrive. A guest can still
-    /// cancel or replace it.
-    pub(crate) fn record_fault(&mut self, timer: &DueTimer, offset: InputOffset) {
+    /// Keeps `timer`, which faulted before `input`, for a redrive. A guest can still cancel or replace it.
+    /// The deadline of an imported timer becomes the time that its handler received, which the redrive repeats.
+    pub(crate) fn record_fault(&mut self, timer: &DueTimer, input: &InputRecord<'_>) {
+        let offset = input.offset;
+        let deadline = if input.is_imported() { timer.guest_time } else { timer.deadline };
         let (trigger, set_by) = (Trigger::Redrive(offset), timer.set_by.unwrap_or(offset));
-        let faulted = Timer { trigger, deadline: timer.deadline, set_by, chain_length: 0 };
+        let faulted = Timer { trigger, deadline, set_by, chain_length: 0 };
         self.replace_timer(timer.timer_id, Some(faulted));
     }
 
@@ -291,10 +303,10 @@ impl PendingTimers {
         self.clock.time = self.clock.time.max(time);
     }
 
-    /// Sets the time after an input of a restore's pause, so that the overdue timers keep their
-    /// deadlines as timestamps. The result must not depend on a clock that a snapshot omits.
-    pub(crate) fn set_restored_time(&mut self, restored_time: Timestamp) {
-        self.clock.time = restored_time;
+    /// Sets the time after an input of a restore's pause or the redrive of an imported fault, so that the overdue
+    /// timers keep their deadlines as timestamps. The result must not depend on a clock that a snapshot omits.
+    pub(crate) fn set_time(&mut self, time: Timestamp) {
+        self.clock.time = time;
     }
 
     /// Returns whether `effects` set or cancel a timer.

@@ -24,7 +24,8 @@ pub fn format_input(kind: char, deadline_us: i64, key: &str, time_us: i64) -> St
     format!(r#"{{"kind":"{kind}","due":{deadline_us},"key":"{key}","at":{time_us}}}"#)
 }
 
-/// Returns the answer of `query` after inputs of the kinds `p` and `t` at `times_us`, if no input's time has decreased.
+/// Returns the answer of `query` after inputs of the kinds `p` and `t` at `times_us`, if each imported input
+/// has received its original time, also in a redrive, and no live input's time has decreased.
 pub fn format_state(times_us: impl IntoIterator<Item = i64>) -> String {
     let add_time = |(count, hash), time_us| (count + 1, (hash * 31 + time_us) % 1_000_000_007);
     let (count, hash): (u64, i64) = times_us.into_iter().fold((0, 0), add_time);

@@ -1,6 +1,6 @@
 ;; payouts.rs describes the inputs and the outputs.
 ;;
-;; Memory: 0 the record count; 8 their hash; 16 the time of the last input; 24 the decreasing times;
+;; Memory: 0 the record count; 8 their hash; 16 the latest time of an input; 24 whether a time was wrong;
 ;; 64 the output; 128 the names; 256 the answer of a query; 1024 the input.
 (module
   (import "tailfold" "read" (func $read (param i32)))
@@ -18,20 +18,32 @@
     (i32.store8 (i32.const 66) (i32.const 1))
     (call $send (i32.const 132) (i32.const NAME_LENGTH) (i32.const 128) (i32.const 4) (i32.const 64) (i32.const 24)))
 
-  (func (export "apply") (param $length i32) (param i64) (param $time i64)
-    (local $kind i32) (local $address i32) (local $digit i64) (local $deadline i64)
-    (call $read (i32.const 1024))
-    (if (i32.eq (local.get $length) (i32.const 24)) (then (call $emit (i32.const 1024) (i32.const 24)) (return)))
-    (local.set $kind (i32.load8_u (i32.const 1033)))
-    (local.set $address (i32.const 1042))
+  ;; Returns the number in the input's field `$index`, counted from 0.
+  (func $parse_field (param $index i32) (result i64)
+    (local $address i32) (local $digit i64) (local $value i64)
+    (local.set $address (i32.const 1024))
+    (loop $colons
+      (local.set $index (i32.sub (local.get $index) (i32.eq (i32.load8_u (local.get $address)) (i32.const 58))))
+      (local.set $address (i32.add (local.get $address) (i32.const 1)))
+      (br_if $colons (i32.ge_s (local.get $index) (i32.const 0))))
     (loop $digits
       (local.set $digit (i64.sub (i64.load8_u (local.get $address)) (i64.const 48)))
       (if (i64.lt_u (local.get $digit) (i64.const 10)) (then
-        (local.set $deadline (i64.add (i64.mul (local.get $deadline) (i64.const 10)) (local.get $digit)))
+        (local.set $value (i64.add (i64.mul (local.get $value) (i64.const 10)) (local.get $digit)))
         (local.set $address (i32.add (local.get $address) (i32.const 1)))
         (br $digits))))
-    (if (i64.lt_s (local.get $time) (i64.load (i32.const 16))) (then (i64.store (i32.const 24) (i64.const 1))))
-    (i64.store (i32.const 16) (local.get $time))
+    (local.get $value))
+
+  (func (export "apply") (param $length i32) (param i64) (param $time i64)
+    (local $kind i32) (local $deadline i64)
+    (call $read (i32.const 1024))
+    (if (i32.eq (local.get $length) (i32.const 24)) (then (call $emit (i32.const 1024) (i32.const 24)) (return)))
+    (local.set $kind (i32.load8_u (i32.const 1033)))
+    (local.set $deadline (call $parse_field (i32.const 1)))
+    (if (i32.and (local.get $kind) (i32.const 32))
+      (then (if (i64.ne (local.get $time) (call $parse_field (i32.const 3))) (then (i64.store (i32.const 24) (i64.const 1)))))
+      (else (if (i64.lt_s (local.get $time) (i64.load (i32.const 16))) (then (i64.store (i32.const 24) (i64.const 1))))))
+    (if (i64.gt_s (local.get $time) (i64.load (i32.const 16))) (then (i64.store (i32.const 16) (local.get $time))))
     (if (i32.eq (i32.or (local.get $kind) (i32.const 32)) (i32.const 102))
       (then (if (i32.const HAS_DEFECT) (then unreachable)))
       (else (if (i32.and (local.get $kind) (i32.const 32)) (then

@@ -164,7 +164,8 @@ impl Workload {
         let timer_id = timer.map(|timer| timer.timer_id);
         let mut writer = OutputWriter { input_index, timer_id, buffer: outputs };
         self.effects.clear();
-        if record.cause.get_marks().is_deleted {
+        let marks = input.cause.get_marks();
+        if marks.is_deleted && timer.is_none() {
             self.discard_state()?;
             self.fault_detail = None;
             let rejection = find_deletion_rejection(cause);
@@ -192,11 +193,15 @@ impl Workload {
             call.effects.begin_input(self.get_program(), &self.key, cause);
         }
         if self.get_program().has_table_imports() {
-            let table_version = input.cause.get_marks().table_version;
+            let table_version = marks.table_version;
             call.tables =
                 Some(TableContext { tables: std::mem::take(&mut self.tables), table_version });
         }
-        let result = self.instance.run_call(&mut call, entry, offset.0, record.timestamp.0);
+        let guest_time = match timer {
+            Some(timer) => timer.guest_time,
+            None => marks.original_time.unwrap_or(input.timestamp),
+        };
+        let result = self.instance.run_call(&mut call, entry, offset.0, guest_time.0);
         if let Some(context) = call.tables.take() {
             self.tables = context.tables;
         }
@@ -236,10 +241,12 @@ impl Workload {
                 outcome.has_timer_changes =
                     self.timers.apply_effects(&self.effects, setter) && has_v3_rules;
             }
-            if let Some(restored_time) = record.cause.find_restored_time()
+            if marks.original_time.is_some() {
+                self.timers.set_time(guest_time);
+            } else if let Some(restored_time) = record.cause.find_restored_time()
                 && full.sandbox_version >= FormatVersion::V4
             {
-                self.timers.set_restored_time(restored_time);
+                self.timers.set_time(restored_time);
             } else if has_v3_rules {
                 self.timers.advance_time(record.timestamp);
             }
@@ -331,7 +338,7 @@ impl Workload {
             position.timer_count += 1;
             outcome.has_timer_changes = true;
             if outcome.is_rejected {
-                self.timers.record_fault(&timer, input.offset);
+                self.timers.record_fault(&timer, input);
             }
         } else {
             if !has_inline_cause && (!input.cause.0.is_empty() || !self.effects.is_empty()) {

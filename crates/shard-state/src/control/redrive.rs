@@ -99,7 +99,7 @@ impl ShardState {
         for input in &open_inputs {
             let marks = InputMarks { author: input.cause.get_marks().author, ..redrive_marks };
             let offset = self.save_copy(
-                (index, input.offset),
+                (index, input),
                 (input.cause.with_marks(&marks, &mut buffer), input.data),
                 store,
                 observer,

@@ -8,6 +8,7 @@ use tailfold_protocol::{
     InputOffset, Timestamp, WorkloadIndex,
     codec::encode_value,
     effect::{EncodedCause, InputCause, InputMarks},
+    records::InputRecord,
 };
 use tailfold_storage::GroupStore;
 
@@ -21,7 +22,7 @@ pub(crate) struct WorkloadImport {
     pub(super) latest_record: LatestRecord,
     /// The end of each range but the last.
     range_ends: Vec<InputOffset>,
-    /// The timers that are due by this time belong to the latest redrive.
+    /// The shard time of the latest redrive of an imported fault.
     redriven_at: Option<Timestamp>,
 }
 
@@ -106,35 +107,64 @@ impl ShardState {
         self.store_input(index, self.time, (cause, data), store, observer)
     }
 
-    /// Saves the copy of the input at `original_offset`, which is imported if that one is.
+    /// Saves the copy of `original`. That of an imported input is imported, and has [`InputMarks::original_time`].
     pub(crate) fn save_copy(
         &mut self,
-        (index, original_offset): (WorkloadIndex, InputOffset),
+        (index, original): (WorkloadIndex, &InputRecord<'_>),
         (cause, data): (EncodedCause<'_>, &[u8]),
         store: &mut GroupStore,
         observer: &mut impl ApplyObserver,
     ) -> InputOffset {
-        let workload = &self.workloads[index];
-        if !workload.is_imported_input(original_offset) || self.is_import_open(workload.app) {
+        if !self.workloads[index].is_imported_input(original.offset) {
             return self.save_input(index, (cause, data), store, observer);
         }
-        let redriven_at = self.restore_pause.map_or(self.time, |pause| pause.restored_time);
-        let imported_due_time = self.find_imported_due_time(index);
-        if imported_due_time != Some(redriven_at) {
-            // The timers that are due after an earlier imported range, and by now, are live.
-            for due_by in imported_due_time.into_iter().chain([redriven_at]) {
-                self.end_range(
-                    index,
-                    self.workloads[index].may_have_due_timer(due_by).then_some(due_by),
-                    store,
-                    observer,
-                );
-            }
-            self.get_workload_import(index).redriven_at = Some(redriven_at);
-        }
+        let cutover_time = self.find_cutover_time(self.workloads[index].app);
+        let latest_time = self.get_workload_import(index).latest_record.original_time;
+        let history_end = cutover_time.unwrap_or(latest_time);
+        self.begin_imported_redrive(index, history_end, store, observer);
+        // The input that fires the last imported timers is stamped after the cutover.
+        let original_time = original.cause.get_marks().original_time.unwrap_or(original.timestamp);
+        let marks = InputMarks {
+            imported_at: Some(self.time),
+            original_time: Some(original_time.min(history_end)),
+            ..cause.get_marks()
+        };
         let mut buffer = Vec::new();
-        let cause = self.mark_imported(cause, &mut buffer);
-        self.store_input(index, self.time, (cause, data), store, observer)
+        let input = (cause.with_marks(&marks, &mut buffer), data);
+        match cutover_time {
+            Some(_) => self.store_input(index, self.time, input, store, observer),
+            None => self.save_input(index, input, store, observer),
+        }
+    }
+
+    /// Fires the due timers before a redrive's first copy sets the workload's clock back, and leaves the last range
+    /// imported. `history_end` is the cutover time, or that of the latest record while the import is open.
+    fn begin_imported_redrive(
+        &mut self,
+        index: WorkloadIndex,
+        history_end: Timestamp,
+        store: &mut GroupStore,
+        observer: &mut impl ApplyObserver,
+    ) {
+        let time = self.time;
+        let previous_time = self.get_workload_import(index).redriven_at.replace(time);
+        let workload = &self.workloads[index];
+        if previous_time == Some(time) && workload.is_in_imported_range() {
+            return;
+        }
+        if self.is_import_open(workload.app) {
+            if workload.may_have_due_timer(history_end) {
+                let cause = encode_value(&InputCause::AdvanceTime { due_by: history_end });
+                self.save_input(index, (EncodedCause(&cause), &[]), store, observer);
+            }
+            return;
+        }
+        // The timers that are due after an earlier imported range, and by now, are live.
+        let now = self.restore_pause.map_or(time, |pause| pause.restored_time).max(history_end);
+        for due_by in self.find_imported_due_time(index).into_iter().chain([now]) {
+            let due_by = self.workloads[index].may_have_due_timer(due_by).then_some(due_by);
+            self.end_range(index, due_by, store, observer);
+        }
     }
 
     /// If a timer with `deadline` belongs to the workload's last range, and that is imported, ends the range with an
@@ -157,8 +187,7 @@ impl ShardState {
     /// live, or if the import is open.
     fn find_imported_due_time(&self, index: WorkloadIndex) -> Option<Timestamp> {
         let workload = &self.workloads[index];
-        let import = workload.import.as_ref().filter(|_| workload.is_in_imported_range())?;
-        import.redriven_at.or_else(|| self.find_cutover_time(workload.app))
+        workload.is_in_imported_range().then(|| self.find_cutover_time(workload.app))?
     }
 
     /// Ends the workload's last range, after an input that fires the timers up to `due_by` if that is present.

@@ -131,9 +131,7 @@ impl Plan {
                     let kind = ['p', 'p', 'p', 't', 'f'][random.random_range(0..5)];
                     let deadline_us = match random.random_range(0..3) {
                         0 => time_us + random.random_range(0..HISTORY_US / 100),
-                        1 => {
-                            cutover_us + random.random_range(0..8_000_000) * i64::from(kind != 'f')
-                        }
+                        1 => cutover_us + random.random_range(0..8_000_000),
                         _ => random.random_range(time_us..cutover_us),
                     };
                     PlannedInput::new(

@@ -9,7 +9,10 @@ use tailfold_deploy::LimitOverrides;
 use tailfold_example_modules::{COUNTER, LEDGER};
 use tailfold_runtime::{Runtime, RuntimeConfig};
 
-use super::fixture::{Fixture, Reply};
+use super::{
+    fixture::{ECHO_MODULE, Fixture, Reply, WORKLOAD},
+    horizon::set_horizon,
+};
 use crate::support::{BINARY, wait_until};
 
 const MANUAL: &str = include_str!("../../../../../docs/backtest.md");
@@ -321,4 +324,28 @@ async fn a_candidate_reads_a_table_from_a_file() {
     assert_eq!(outputs, json!([[r#"{"currency":"eur","rate":2}"#]]));
     let reply = fixture.run_command("backtest echo rates.wat --table other=rates.csv", "").await;
     reply.assert_command_failure("lacked a table");
+}
+
+#[tokio::test]
+#[should_panic(expected = "the expired input is neither compared nor omitted")]
+async fn reports_an_input_that_expires_before_its_replay_starts() {
+    let fixture = Fixture::start().await;
+    fixture.append("old").await;
+    fixture.wait_until_processed().await;
+    let client = Client::connect(fixture.cluster.get_client_config()).await.unwrap();
+    let auditor = Auditor::new(Runtime::new(RuntimeConfig::default()).unwrap());
+    let limits = LimitOverrides::default().resolve_limits(&client, "echo").await.unwrap();
+    let options = BacktestOptions::new(Period::HORIZON, limits);
+    let backtest =
+        auditor.start_backtest::<Vec<Finding>>(&client, "echo", ECHO_MODULE.into(), &options);
+    let mut backtest = backtest.await.unwrap();
+
+    // No replay starts before the first read.
+    set_horizon(&fixture, "1s").await;
+    let is_expired = async || fixture.get(&format!("{WORKLOAD}/inputs?from=0")).await.status == 410;
+    wait_until("the input expires", is_expired).await.unwrap();
+    while backtest.read_batch().await.unwrap().is_some() {}
+    let totals = backtest.get_totals();
+    let reported_count = totals.input_count + totals.omitted_input_count;
+    assert_eq!(reported_count, 1, "the expired input is neither compared nor omitted");
 }

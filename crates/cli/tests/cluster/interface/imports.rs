@@ -231,6 +231,84 @@ async fn no_consumer_receives_a_payout_of_the_old_system_unless_it_asks() {
     );
 }
 
+/// An input starts three installments at intervals of 40 days, each of which emits its time. An input of over 50 bytes
+/// does nothing. With the defect, a shorter one of over 36 bytes traps, and so does each timer.
+fn build_installment_source(has_defect: bool) -> String {
+    let (has_defect, interval_us) = (u8::from(has_defect), 40 * DAY_US);
+    format!(
+        r#"(module
+        (import "tailfold" "emit" (func $emit (param i32 i32)))
+        (import "tailfold" "set_timer" (func $set_timer (param i64 i64)))
+        (memory (export "memory") 1)
+        (func $pay (param $id i64) (param $time i64)
+          (i64.store (i32.const 0) (local.get $time))
+          (i64.store (i32.const 8) (i64.const -1))
+          (call $emit (i32.const 0) (i32.const 16))
+          (if (i64.lt_u (local.get $id) (i64.const 3)) (then
+            (call $set_timer (i64.add (local.get $id) (i64.const 1)) (i64.add (local.get $time) (i64.const {interval_us}))))))
+        (func (export "apply") (param $length i32) (param i64) (param $time i64)
+          (if (i32.gt_u (local.get $length) (i32.const 50)) (then (return)))
+          (if (i32.and (i32.const {has_defect}) (i32.gt_u (local.get $length) (i32.const 36))) (then unreachable))
+          (call $pay (i64.const 0) (local.get $time)))
+        (func (export "handle_timer") (param $id i64) (param i64) (param $time i64)
+          (if (i32.const {has_defect}) (then unreachable))
+          (call $pay (local.get $id) (local.get $time)))
+        (func (export "export_state"))
+        (func (export "import_state") (param i32)))"#
+    )
+}
+
+#[tokio::test]
+async fn a_redrive_sets_the_timers_that_its_imported_original_would_have_set() {
+    let fixture = Fixture::start_import(&build_installment_source(true)).await;
+    let start_us = get_past_time(130);
+    let get_time = |day_count: i64| start_us + day_count * DAY_US;
+    let keys = ["a", "b", "input_a", "input_b"];
+    for key in keys {
+        let (first, last) = (get_time(0), get_time(90));
+        let lines = format!(
+            "{{\"key\":\"{key}\",\"at\":{first}}}\n{{\"key\":\"{key}\",\"at\":{last},\"type\":\"no_installments\"}}"
+        );
+        fixture.import_lines(&lines).await.parse_json();
+    }
+    let redrive_keys = async |suffix| {
+        for key in keys.iter().filter(|key| key.ends_with(suffix)) {
+            fixture.wait_until_processed().await;
+            fixture.run_checked(&format!("redrive old {key}")).await;
+        }
+    };
+    // The copies of this redrive fault again.
+    redrive_keys('b').await;
+    fixture.wait_until_processed().await;
+    fixture.send("PUT /v1/apps/old", build_installment_source(false)).await.parse_json();
+    redrive_keys('a').await;
+    let cutover_time = Timestamp(get_time(100));
+    fixture.run_checked(&format!("import old --finish --cutover-time {cutover_time}")).await;
+    redrive_keys('b').await;
+
+    let expected =
+        [(0, true), (40, true), (80, true), (120, false)].map(|(day, mark)| (get_time(day), mark));
+    for key in keys {
+        let list_payouts = async || {
+            let outputs = fixture.get(&format!("/v1/apps/old/workloads/{key}/outputs")).await;
+            Vec::from_iter(outputs.parse_lines().iter().filter_map(|line| {
+                let data = BASE64_STANDARD.decode(line["data"].as_str()?).unwrap();
+                Some((i64::from_le_bytes(data[..8].try_into().unwrap()), line["imported"] == true))
+            }))
+        };
+        let has_ended = async || {
+            let payouts = list_payouts().await;
+            payouts.len() >= expected.len()
+                || (!payouts.is_empty() && !expected.starts_with(&payouts))
+        };
+        wait_until("the last installment is paid", has_ended).await.unwrap();
+        assert_eq!(list_payouts().await, expected, "key {key}");
+        fixture.run_checked(&format!("export old {key} {key}.export")).await;
+        fixture.run_checked(&format!("verify --file {key}.export")).await;
+    }
+    fixture.run_checked("verify old").await;
+}
+
 #[tokio::test]
 async fn names_the_line_of_an_invalid_record_and_saves_nothing_of_its_file() {
     let fixture = Fixture::start_import(ECHO_MODULE).await;
@@ -310,6 +388,20 @@ async fn refuses_a_file_that_repeats_any_record_at_the_latest_time() {
     import_ids(&[299]).await.assert_command_failure("an overlap with them cannot be excluded");
     fixture.import_lines(&format_lines(&[("a", time_us + 1)])).await.parse_json();
     assert_eq!(fixture.fetch_import_report().await["record_count"], 7 + 294 + 1);
+}
+
+#[tokio::test]
+#[should_panic(expected = "a part of the refused file is saved")]
+async fn saves_nothing_of_a_file_that_overlaps_after_16_lines_at_one_time() {
+    let fixture = Fixture::start_import(ECHO_MODULE).await;
+    let time_us = get_past_time(100);
+    let format_line = |id| format_input('p', id, "a", time_us) + "\n";
+    fixture.import_lines(&format_line(0)).await.parse_json();
+    let reply =
+        fixture.import_lines(&String::from_iter((1..=16).chain([0]).map(format_line))).await;
+    reply.assert_command_failure("line 17: an earlier file has stored the same record");
+    let report = fixture.fetch_import_report().await;
+    assert_eq!(report["record_count"], 1, "a part of the refused file is saved");
 }
 
 #[tokio::test]
