@@ -96,6 +96,8 @@ impl Simulation {
                 ("audit horizon", has_trims),
                 ("paused", has_faults),
                 ("is behind", has_faults),
+                // A deployment during the backtest can precede the start of a workload's period.
+                ("follows a newer deployment", has_faults),
             ];
             match finding {
                 Finding::Output(difference)
