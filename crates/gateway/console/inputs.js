@@ -41,9 +41,9 @@ export function listFacts(input, timezone, formatChange = (before, after) => `${
     input.restored_time && ["Cause", "restore", `Precedes the timers that became due after the restored time, ${formatTime(input.restored_time, timezone)}`],
     message && ["Cause", "", `Message from input ${message.sent_by} of ${message.app}/${message.key}`, message],
     redrive && ["Cause", "", `Redrive of input ${redrive.original_offset}`],
+    (!input.cause || message) && ["Input", ...formatPayload(input)],
     input.token && ["Token", "", `${input.token} (${input.token_id})`],
     input.redriven_by && ["Token", "redrive", `Redriven by ${input.redriven_by} (${input.redriven_by_id})`],
-    (!input.cause || message) && ["Input", ...formatPayload(input)],
     ...(input.lookups ?? []).map(({ table, version, key, value, size_bytes }) =>
       ["Lookup", `${table} version ${version}`, key === undefined ? `${formatCount(size_bytes)} raw bytes` : `${key}: ${formatValue(value ?? undefined)}`]),
     ...input.outputs.map((output) =>
