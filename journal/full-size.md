@@ -124,3 +124,7 @@ The load was 49% to 50% of the agents' measured capacity, and 44% of their CPU t
 - Log nodes that lose CPU time still changed a leader every 3 to 20 s.
 
 [The next runs](fleet-churn.md) asked how much of each event comes from restores, and why the planner moves so much.
+
+## The fourth run
+
+The question is what those changes, the new data path and the input's token do at full size, and whether a larger window for restores shortens a lost zone.
