@@ -15,9 +15,7 @@ use tailfold_shard_state::Workload;
 use tailfold_storage::GroupStore;
 
 /// It queues for 10 ms at 200 MB/s, and carries 1 GB/s at a round trip of 2 ms.
-const MIN_NODE_WINDOW_BYTES: usize = 2 << 20;
-/// A window grows to what the agents acknowledge in this time, which therefore bounds the queue that it adds.
-const WINDOW_DURATION: Duration = Duration::from_millis(15);
+const NODE_WINDOW_BYTES: usize = 2 << 20;
 /// A smaller answer is sent at once.
 const MIN_QUEUED_BYTES: usize = 16 << 10;
 /// Bounds the time for which encoding and encrypting answers delays the lane's commits.
@@ -42,9 +40,7 @@ pub(crate) struct RestoreSender {
     send_times: BTreeMap<ConnectionId, MonotonicTime>,
     /// Those of the last measurement, and all that were sent since.
     unacknowledged_bytes: usize,
-    /// A moving sum over [`WINDOW_DURATION`].
-    acknowledged_bytes: f32,
-    measured_at: MonotonicTime,
+    next_measurement_at: MonotonicTime,
     /// Held while answers wait or may be unacknowledged.
     window_share: Option<Arc<()>>,
 }
@@ -99,7 +95,6 @@ impl RestoreSender {
         if self.queue.is_empty() {
             if self.send_times.is_empty() {
                 (self.window_share, self.unacknowledged_bytes) = (None, 0);
-                self.acknowledged_bytes = 0.0;
             }
             return self
                 .send_times
@@ -110,12 +105,14 @@ impl RestoreSender {
         let senders = &store.get_storage().get_bulk_budget().restore_senders;
         let share = self.window_share.get_or_insert_with(|| senders.clone());
         // The budget's own reference takes no share.
-        let min_window_bytes = MIN_NODE_WINDOW_BYTES / (Arc::strong_count(share) - 1);
-        let window_bytes = min_window_bytes.max(self.acknowledged_bytes as usize);
-        if self.unacknowledged_bytes >= window_bytes
-            && self.measured_at + MEASUREMENT_INTERVAL <= now
-        {
-            self.measure_window(context);
+        let window_bytes = NODE_WINDOW_BYTES / (Arc::strong_count(share) - 1);
+        if self.unacknowledged_bytes >= window_bytes && self.next_measurement_at <= now {
+            (self.unacknowledged_bytes, self.next_measurement_at) = (0, now + MEASUREMENT_INTERVAL);
+            self.send_times.retain(|connection, _| {
+                let size_bytes = context.network.read_unacknowledged_bytes(*connection);
+                self.unacknowledged_bytes += size_bytes;
+                size_bytes > 0
+            });
         }
         let limit_bytes = window_bytes.min(self.unacknowledged_bytes + MAX_BYTES_PER_POLL);
         while self.unacknowledged_bytes < limit_bytes
@@ -129,20 +126,7 @@ impl RestoreSender {
         Some(if self.unacknowledged_bytes < window_bytes {
             now
         } else {
-            now.max(self.measured_at + MEASUREMENT_INTERVAL)
+            now.max(self.next_measurement_at)
         })
-    }
-
-    fn measure_window(&mut self, context: &mut Context<'_>) {
-        let previous_bytes = std::mem::take(&mut self.unacknowledged_bytes);
-        self.send_times.retain(|connection, _| {
-            let size_bytes = context.network.read_unacknowledged_bytes(*connection);
-            self.unacknowledged_bytes += size_bytes;
-            size_bytes > 0
-        });
-        let now = context.now.monotonic;
-        let elapsed = now.duration_since(std::mem::replace(&mut self.measured_at, now));
-        self.acknowledged_bytes *= (-elapsed.div_duration_f32(WINDOW_DURATION)).exp();
-        self.acknowledged_bytes += previous_bytes.saturating_sub(self.unacknowledged_bytes) as f32;
     }
 }
