@@ -128,3 +128,30 @@ The load was 49% to 50% of the agents' measured capacity, and 44% of their CPU t
 ## The fourth run
 
 The question is what those changes, the new data path and the input's token do at full size, and whether a larger window for restores shortens a lost zone.
+
+Both runs had 160,000 inputs/s and 16 GB on 68d94d67, with a switch for the commit "Grow the window of restores to 15 ms of its rate". Neither had a violation. The zone was frozen instead of cut off, and no agent was slowed.
+With the larger window:
+
+| Seconds and event | On time | p50 and p99 of the median second, ms | Agents: own, tunnel, withheld, idle | The busiest log node: cores, MB/s sent, MB/s written; withheld from all | Why the last were last |
+|---|---|---|---|---|---|
+| The ledger after, 250,000/s | 98.7% | 16; 72 to 130 | 8%, 9%, 3%, 80% | 1.4; 17; 34; 11% | One log node lost half of its CPU time |
+| 10 to 60: first snapshots | 95% | 42; 144 | 47%, 6%, 2%, 45% | 2.4; 148; 532; 10% | Probably the uploads, and a log node that lost a third |
+| 90 to 103: none | 99.95% | 25; 64 | 46%, 6%, 2%, 46% | 1.7; 59; 115; 6% | |
+| 70 to 90: ten frozen agents | 99.2% | 27; 75 | 46%, 6%, 3%, 45% | 1.9; 94; 253; 6% | Restores |
+| 104 to 126: a frozen zone | 63.9% | 84; 4,100 | Remaining ones: 74%, 11%, 5%, 10% | 3.4; 350; 100; 4% | Half of the remaining agents had no idle time |
+| 150 to 215: all nodes restart | 99.2% | 29; 90 | 48%, 7%, 3%, 42% | 2.2; 170; 70; 3% | 1,400 restores a second, and 51 elections |
+| 222 to 250: a deployment | 99.0% | 25; 57 | 49%, 6%, 1%, 44% | 1.9; 86; 120; 3% | Probably the migrations of large states |
+| 60 to 255 | 95.3% | | | | |
+
+The lost zone now has 87% of the late outputs. The median without events is 2.5 times the limit, and 6 ms more than before, probably because of the longer feeds.
+
+| Window | Late in the zone's first 6 s | In the next 10 s | The whole 22 s | Slowest output; longest stall | Plans with moves in the second 10 s |
+|---|---|---|---|---|---|
+| 2 MiB, which stays | 43% | 23% | 31% | 16.6 s; 13.6 s | 1,600 |
+| 15 ms of its rate | 42% | 41% | 36% | 11.3 s; 9.4 s | 3,400 |
+
+I expected the larger window to halve the restores' time. It sent 350 MB/s instead of 240, but restores then seldom waited, which is the planner's signal to hold its moves. It moved
+states among agents that were 85% to 100% busy, and their restores took the rest. The smaller window's run had a log node that lost 40% to 60% of its CPU time, which may explain its longer tail. These are single runs.
+
+What stands in the way now: at this load, two zones have 10% to 15% idle time, and they must also restore 5.4 GB and fold the backlog. A larger window needs a planner that stops moving by the agents' room instead of by the
+link's queue. The slowest workloads were not identified.
