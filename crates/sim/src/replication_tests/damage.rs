@@ -113,6 +113,8 @@ fn resume_with_damaged_segment(
     simulation: &mut Simulation,
     nodes: &[NodeId],
 ) -> Result<(), Violation> {
+    // A stub would replace the damaged file if that had just been archived.
+    simulation.world.config.store.archive_after = 3600 * SECOND;
     simulation.create_lagging_majority(nodes)?;
     let path = simulation.list_shard_files(nodes[0], "segment").into_iter().max().unwrap();
     // The file's header, which no read needs.
