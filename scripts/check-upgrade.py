@@ -275,6 +275,11 @@ def record_answers(cluster: Cluster, old: Path) -> dict[str, list[Any]]:
 
 def check_answers(cluster: Cluster, old: Path, new: Path, answers: dict[str, list[Any]]) -> None:
     for binary in [old, new]:
+        cluster.run_command(binary, f"export {APP} {KEY} upgraded.tfx --force")
+        cluster.run_command(binary, f"verify {APP} {KEY}")
+        for verifier in [old, new]:
+            cluster.run_command(verifier, "verify --file upgraded.tfx")
+    for binary in [old, new]:
         cluster.append_payments(binary)
         for command, expected in answers.items():
             check_fields(command, cluster.run_command(binary, command), expected)

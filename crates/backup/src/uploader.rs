@@ -235,15 +235,18 @@ impl GroupBackup {
         // A restore cannot always tell a refused batch from a missing one. It notices the absence of
         // those that the index counts, so only these are confirmed.
         let BackupRequest::Upload { time } = request else { return Some(status) };
-        let mut limit_period = |end: Option<Timestamp>| {
+        let mut limit_periods = |end: Option<Timestamp>| {
             let limit = end.map(|end| Period { start: Timestamp::default(), end });
-            status.restorable_period = Period::intersect_all([status.restorable_period, limit]);
+            let limit_period = |period| Period::intersect_all([Some(period), limit]);
+            status.restorable_period = status.restorable_period.and_then(limit_period);
+            status.earlier_periods =
+                status.earlier_periods.drain(..).filter_map(limit_period).collect();
         };
         if indexed_time < Some(time) {
-            limit_period(indexed_time);
+            limit_periods(indexed_time);
         } else if let Some(shared_end) = &mut self.uploader.as_mut()?.shared_end {
             let (end, error) = shared_end.request_time(time);
-            limit_period(end);
+            limit_periods(end);
             status.error = status.error.or(error.map(str::to_owned));
         }
         Some(status)

@@ -41,8 +41,10 @@
     (local.set $kind (i32.load8_u (i32.const 1033)))
     (local.set $deadline (call $parse_field (i32.const 1)))
     (if (i32.and (local.get $kind) (i32.const 32))
-      (then (if (i64.ne (local.get $time) (call $parse_field (i32.const 3))) (then (i64.store (i32.const 24) (i64.const 1)))))
-      (else (if (i64.lt_s (local.get $time) (i64.load (i32.const 16))) (then (i64.store (i32.const 24) (i64.const 1))))))
+      (then (if (i64.ne (local.get $time) (call $parse_field (i32.const 3))) (then (i64.store (i32.const 24) (i64.const 1))))))
+    ;; Only the redrive of an imported fault goes back in time.
+    (if (i32.and (i32.ne (local.get $kind) (i32.const 102)) (i64.lt_s (local.get $time) (i64.load (i32.const 16))))
+      (then (i64.store (i32.const 24) (i64.const 1))))
     (if (i64.gt_s (local.get $time) (i64.load (i32.const 16))) (then (i64.store (i32.const 16) (local.get $time))))
     (if (i32.eq (i32.or (local.get $kind) (i32.const 32)) (i32.const 102))
       (then (if (i32.const HAS_DEFECT) (then unreachable)))

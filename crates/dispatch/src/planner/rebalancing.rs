@@ -496,9 +496,9 @@ impl Planner {
                     target.level + (candidate.cores + candidate.move_cores) / target.capacity_cores;
                 let is_better = (is_trial || new_level < source_level - gap / 2.0)
                     && (if is_large { target.level } else { new_level }) < MAX_TARGET_LEVEL
+                    && candidate.size_bytes <= target.free_bytes
                     && (Some(target.agent) == candidate.standby
                         || (repays_restore(candidate)
-                            && candidate.size_bytes <= target.free_bytes
                             && (candidate.move_s < LONG_MOVE_S || target.restored_at <= now)))
                     && (!is_dominant
                         || target.capacity_cores > capacity_cores * min_capacity_factor);
