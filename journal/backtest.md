@@ -37,10 +37,10 @@ through the log node's cache. Partitions are by key, so that they can outnumber 
 | 3 million ledger inputs/s | 2.35 million | Only 11.5 of 32 cores were busy, at 4.9 µs for each input. The busiest ledger has about 9% of the inputs and one core, and each of its spans queues behind up to 511 other tasks. That is the likely limit, and was not measured |
 | 90% of all cores for scorers | 86% | The run took 11 s with its start. Most workloads had less than one span, so both folds ran: 306 s of CPU time for 131 s of guest work |
 | A live p99 within 1.5 times | 1.8 times | The backtest shared all cores with the cluster, at nice 10 with `SCHED_BATCH`. `SCHED_IDLE` and a separate machine were not tried |
-| The same rate from the archive | Not measured | The script failed before its case, on a time that the shards had not reached |
+| The same rate from the archive | 2.0 million | One later run: 20 million inputs in 9.8 s, with 16,600 requests for 790 MB at 30 ms. The host withheld 7 s of CPU time from the whole script of 51 s |
 
-A later run of `scripts/measure-archive.py --cases backtest` counted requests on a busy machine. For 1 million inputs of 2,000 ledgers, with two final segments
-of 24.0 MB in the archive, it made 649 requests for 28.8 MB. Those segments fit the cache, so a history of many times its size remains to be measured.
+Another run of `scripts/measure-archive.py --cases backtest` counted requests on a busy machine. For 1 million inputs of 2,000 ledgers, with two final segments
+of 24.0 MB in the archive, it made 649 requests for 28.8 MB. Those segments fit the cache.
 
 A profile of the command on a busy machine is flat: 9% in `try_transaction`, 8% in zeroing pages and 5% in the chain hash. The candidate's chain hash
 belongs to no history, and could be omitted.

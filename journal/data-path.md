@@ -83,7 +83,8 @@ By default, iterations of leading lanes took 2.1 cores, of following lanes 1.2, 
 ## The result, and its costs
 
 Commit 1dd4a77f alternated three times with c6c8a04a, in runs of 2 to 6 s without a violation. The later commit also has other changes, such as the concurrent WAL writes and the
-longer period of paced agents. [Performance](../docs/performance.md#the-main-job) has the ledger's figures. The minimal program had 1.0 / 1.5 / 10 on that machine.
+longer period of paced agents. At 250,000 inputs/s it had 4.2–4.3 / 6.2–7.3 / 24–25 against 5.5–5.6 / 9.3–11.0 / 15–17, and at 1,250,000 a p99 of 22–27 against 15–18.
+The minimal program had 1.0 / 1.5 / 10 on that machine.
 
 | Case | c6c8a04a | 1dd4a77f |
 |---|---|---|
@@ -95,11 +96,28 @@ longer period of paced agents. [Performance](../docs/performance.md#the-main-job
 
 The fleet's rounds did not change at that rate. The inferred cause of its latency is the paced agents' period, which was not timed apart.
 
-**The short time slices were a mistake.** On two cores of a slower host, the median was 55 to 73 ms with them and 20 to 30 ms without. They were removed after the runs above, and the
-final code was not compared with c6c8a04a on two cores.
+**The short time slices were a mistake.** On two cores of a slower host, the median was 55 to 73 ms with them and 20 to 30 ms without. They were removed after the runs above.
 
 Rounds of 2 ms are a trade: a quarter less at the median and a third less at the p99, for half as much CPU time again and a worse tail beside busy neighbors. With rounds of 4 ms the same commit had
 5.9 / 9.4 / 16, like c6c8a04a, so the shared sockets' gain does not show in the total.
 
 **The default stays at 4 ms.** Commit 4952e20a halved it from 200,000 inputs/s on a node, and a later one undid that. It met neither latency target, gave up the CPU target that 4 ms nearly meets, and was worse beside neighbors and
 at 1,250,000 inputs/s. Its threshold also served only a cluster of three nodes: the fleet's log nodes have less than half of that rate. `max_proposal_interval` and `--low-latency` make the trade for those who want it.
+
+## With rounds of 4 ms again
+
+Commit c94ad2af alternated three times with c6c8a04a, without a violation. [Performance](../docs/performance.md#the-main-job) has the ranges, and these are the medians.
+The later commit also has the tokens of inputs, holds and deletion, which may cost 3% of the p99 and of the CPU time. No run separates them from the other changes.
+
+| Case | p99 ms, before and after | CPU s per million, before and after | Most CPU time withheld from one run, s |
+|---|---|---|---|
+| 250,000 inputs/s, six runs | 9.8, 10.1 | 19.5, 19.0 | 0.1 |
+| 1,000 inputs/s | 2.9, 2.9 | 1,610, **1,830** | 0.1 |
+| 1,250,000 inputs/s | 19.2, **21.4** | 13.2, **14.1** | 9.2 |
+| One key, which carried 761,000 and **611,000** inputs/s | Overloaded | 5.2, **5.8** | 0.1 |
+| Beside 24 busy loops | 36, 34 | 17.3, 17.7 | 7.6 |
+| `--profile mixed` | 37, 40 | 37.5, 37.5 | 8.7 |
+| Two cores, three agents, 25,000 inputs/s | 46, 25 | 46.3, 46.9 | 0.0 |
+
+The regression on two cores is gone. The bold figures were worse in each of the three pairs, and their causes were not located. At 1,000 inputs/s, a replica
+of the new cluster also wrote 19 KB for each input instead of 10 KB.

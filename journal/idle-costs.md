@@ -50,6 +50,7 @@ The runs were on a busy 32-vCPU machine, with all changes together. The earlier 
 | The same beside 40,000 | Not measured | 6.3 ms |
 | The cluster's CPU time for a new application in 8 shards, beside 500 and 2,000 | Not measured | 59 and 62 ms |
 
+On an idle machine, commit 34b41415 had a ratio of 1.10 for the first row (33.4 against 30.4 s, each the lower of two runs), within the target of 1.2.
 In a profile of the log nodes, the functions on applications had 1.6% of the samples without the 1,000 applications and 1.7% with them.
 
 ## What still grows
@@ -71,7 +72,10 @@ inputs/s for 10 s. The target of 99.9% within 100 ms was missed.
 | Keys | Within 100 ms | p50 | p99 | Log nodes' cores | The vCPUs' wait for the host |
 |---|---|---|---|---|---|
 | Zipf | 91.9% | 36 ms | 198 ms | 11.5 | 20 s |
+| Zipf, later, at commit 34b41415 | 88.1% | 43 ms | 206 ms | 11.3 | 36 s |
 | Uniform | 4.9% | 2.5 s | 7.0 s | 18.3 | 14 s |
+
+The later run was `tailfold bench --agents 12 --workloads 4000000 --rate 100000 --burst 10s --burst-factor 10`. It had 12 elections and no violation.
 
 Tables and sweeps did not appear in the profile of the uniform run. Flushes and merges took 26% of the machine, and all lanes 28%.
 A shard seals after 16,384 changed workloads, which is 0.4 s of that load. Nearly every input then costs a row of its workload and an

@@ -64,7 +64,8 @@ set of keys in each checkpoint, and a rollback across shards, and only narrows a
 
 ## Speed
 
-The target is 1 million records/s. It has not been measured on an idle machine; `scripts/measure-import.py` does that. These figures are
+The target is 1 million records/s. On an idle 32-vCPU machine, `scripts/measure-import.py` reached [425,000](../docs/performance.md#imports), with 42 MiB for each command,
+while the host withheld 0.5 s of CPU time. The limit was not located. The following figures are
 from single runs on 32 cores with a load average of 35 to 55 from other work: 4 million ledger records of 40,000 uneven keys, in four files at once.
 
 | Run | Records/s | CPU µs for each record: commands | Three log nodes | Agents |

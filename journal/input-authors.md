@@ -27,6 +27,7 @@ that has no instruction counters:
 | CPU seconds for each million inputs | 67.8 | 64.7 |
 
 The CPU times differ by less than their noise. The WAL's cost follows from the encoding, and was not measured: one byte for each batch.
+[Later runs on an idle machine](data-path.md#with-rounds-of-4-ms-again) include the tokens among other changes.
 
 Tokens in the traffic of two scripted simulations changed their schedules, and both then missed their limits: a failover took 159 ms
 instead of at most 150, and a rebuild raised the p99 from 12 to 40 ms. The cause was not found. Those scenarios keep their traffic without tokens, and the rebuild fails with it too.
