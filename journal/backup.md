@@ -69,3 +69,13 @@ costs at least 2,016 manifests for each deletion. The leader now lists its expir
 See [Performance](../docs/performance.md#backup-and-restore).
 
 Later work on restores is in [restore-faults.md](restore-faults.md) and [clock-corrections.md](clock-corrections.md).
+
+## Confirming one archive
+
+Each leader confirmed its group in the archive at its own URL. With a fresh copy on one node, `backup wait` confirmed a time that neither archive restored, in 4 of 100 seeds.
+
+| Option | Verdict |
+|---|---|
+| Each shard confirms only after it has read a new batch of the metadata group | Argued only. A copy that is made during the command has that batch too |
+| The metadata group's leader reads every shard's index | Built first. It never ended after a gap in a backup, because a shard's index stayed before the common period |
+| That leader reads every shard's last batch, and again while the caller waits | Chosen. It needs no new message, and all 200 seeds pass. Its added requests and latency were not measured |
