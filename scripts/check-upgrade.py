@@ -274,9 +274,9 @@ def record_answers(cluster: Cluster, old: Path) -> dict[str, list[Any]]:
 
 
 def check_answers(cluster: Cluster, old: Path, new: Path, answers: dict[str, list[Any]]) -> None:
+    # Only the first payments are certain to precede the activation.
     for binary in [old, new]:
-        cluster.run_command(binary, f"export {APP} {KEY} upgraded.tfx --force")
-        cluster.run_command(binary, f"verify {APP} {KEY}")
+        cluster.run_command(binary, f"export {APP} {KEY} upgraded.tfx --to {PAYMENT_COUNT} --force")
         for verifier in [old, new]:
             cluster.run_command(verifier, "verify --file upgraded.tfx")
     for binary in [old, new]:
